@@ -9,6 +9,7 @@
 // that the parent lacks into full queries and puts, and one more goroutine adds the batches
 // to the tree in order. The chunks that fill no put go last, with the tree's nodes that point
 // to them. A source that fits in one batch uses the caller's goroutine for all.
+// A backup with few changes sends them all at once, and opens no upload: see save.go.
 package backup
 
 import (
@@ -20,6 +21,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/cache"
 	"github.com/lockvault/lockvault/internal/client/remote"
@@ -32,8 +34,8 @@ import (
 // maxManifestBytes leaves room under the servers' limit for the root's pointer.
 const maxManifestBytes = 60 << 10
 
-// A backup that sends more than smallBackupBytes fills messages by itself.
-const smallBackupBytes = 512 << 10
+// After a backup that has sent more than largeBackupBytes, the next opens its upload at once, and at any node.
+const largeBackupBytes = 4 << 20
 
 // Job is one backup to make.
 type Job struct {
@@ -105,25 +107,9 @@ type Result struct {
 // Run makes the backup. If it returns an error, no backup was made, unless the
 // error is of kind vault.Unknown.
 func Run(ctx context.Context, job *Job) (*Result, error) {
-	noted, start := map[Note]bool{}, &outset{began: cmp.Or(job.Began, time.Now())}
+	start := &outset{began: cmp.Or(job.Began, time.Now())}
 	defer start.dropStandIn()
-	small := job.repeatable() && job.Image == nil && job.BytesPerSecond == 0 && !job.Cluster.IsLarge(job.Source)
-	result, hadParent, err := attempt(ctx, job, tactics{small: small, noted: noted, outset: start})
-	if job.Park && job.repeatable() && result != nil && vault.KindOf(err) == vault.Unavailable { // the site that has gone may be its own
-		result, hadParent, err = attempt(ctx, job, tactics{noted: noted, outset: start})
-	}
-	// A small try may need an upload, and cleanup may take what an upload inherits from a parent that is erased meanwhile.
-	// The last try inherits nothing, and so sends again what one of the sites cannot read.
-	for tries := 0; tries < 2 && job.repeatable() && vault.KindOf(err) == vault.Stale; tries++ {
-		first := cmp.Or(result, new(Result))
-		if result, hadParent, err = attempt(ctx, job, tactics{noParent: tries == 1, noted: noted, outset: start}); err == nil {
-			result.SentBytes, result.Retries = result.SentBytes+first.SentBytes, result.Retries+first.Retries
-		}
-	}
-	if vault.KindOf(err) == vault.Damaged && hadParent && (job.Tree != nil || job.Image != nil) && (result.Files > 0 || job.AllowEmpty) {
-		// What was inherited is lost, though the cache still had the parent's tree.
-		result, _, err = attempt(ctx, job, tactics{noParent: true, noted: noted, outset: start})
-	}
+	result, err := attemptAll(ctx, job, start)
 	if err != nil {
 		return nil, err
 	}
@@ -143,22 +129,12 @@ func Run(ctx context.Context, job *Job) (*Result, error) {
 	return result, nil
 }
 
-// tactics are what differs between attempts at a job.
-type tactics struct {
-	noParent bool
-	// small tries to do without an upload. If that ends as vault.Stale, an attempt with one follows.
-	small bool
-	// standIn is for begin alone.
-	standIn bool
-	// noted holds the first notes of all attempts, so that none is told twice.
-	noted  map[Note]bool
-	outset *outset
-}
-
 // run is one attempt at a job.
 type run struct {
 	*Job
 	tactics
+	// interrupt is the caller's context.
+	interrupt context.Context
 	// ctx ends with the first failure as its cause.
 	ctx  context.Context
 	fail context.CancelCauseFunc
@@ -166,8 +142,9 @@ type run struct {
 	cutter     *chunk.Cutter
 	splits     bool // some files may hold split chunks
 	blockBytes int
-	upload     *upload
-	draft      *draft // nil unless the attempt is small
+	begun      *api.BeginReply
+	hello      *upload // nil unless the attempt is small
+	save       save
 	parent     *parent
 	sender     sender
 	last       lastPut
@@ -179,94 +156,132 @@ type run struct {
 	readBytes  atomic.Uint64
 	attributes atomic.Int64 // see holdAttributes
 
+	opening    pace.Lock // guards this group
+	upload     *upload   // nil until a small attempt needs one
+	concluding bool
+
 	// These belong to whichever goroutine adds batches to the tree.
-	treeStore treeStore
-	builder   *tree.Builder
-	content   *tree.ContentWriter
-	deferred  deferred
-	counts    Counts
-	firstLoss Note
-	unread    unreadList
-	mountsOf  []byte                   // as in a Coverage
-	deserted  [][]byte                 // as in a CommitRequest
-	review    *source.Review           // of a walk of the disk
-	links     map[[2]uint64]linkedFile // by device and inode
+	treeStore   treeStore
+	builder     *tree.Builder
+	content     *tree.ContentWriter
+	deferred    deferred
+	counts      Counts
+	firstLoss   Note
+	unread      unreadList
+	mountsOf    []byte // as in a Coverage
+	saveRefused bool
+	deserted    [][]byte                 // as in a CommitRequest
+	review      *source.Review           // of a walk of the disk
+	links       map[[2]uint64]linkedFile // by device and inode
 	// changedLinks holds the latest change times of those that have changed lately. See outdated.
 	changedLinks map[[2]uint64]int64
 }
 
-func attempt(ctx context.Context, job *Job, how tactics) (result *Result, hadParent bool, err error) {
-	manifest := job.newManifest()
-	manifest.Labels = job.Labels
+// attempt returns a result, even with an error, if it got as far as reading.
+func (r *run) attempt(ctx context.Context) (result *Result, err error) {
+	manifest := r.newManifest()
+	manifest.Labels = r.Labels
 	if size := manifest.SizeVT(); size > maxManifestBytes {
-		return nil, false, vault.Errorf(vault.Invalid, "the paths and labels take %d bytes; the limit is %d", size, maxManifestBytes)
+		return nil, vault.Errorf(vault.Invalid, "the paths and labels take %d bytes; the limit is %d", size, maxManifestBytes)
 	}
-	r := &run{Job: job, tactics: how, began: time.Now()}
+	r.interrupt, r.began = ctx, time.Now()
 	r.ctx, r.fail = context.WithCancelCause(ctx)
 	defer func() { r.fail(nil) }()
 	defer func() { r.steady.end() }() // after the upload has ended, which need not wait for it
-	average := int(job.Cluster.Map().GetSettings().GetChunkSize())
-	if r.cutter, err = job.Codec.NewCutter(average); err != nil {
-		return nil, false, err
+	average := int(r.Cluster.Map().GetSettings().GetChunkSize())
+	if r.cutter, err = r.Codec.NewCutter(average); err != nil {
+		return nil, err
 	}
-	r.splits = r.cutter.Splits() && !job.independent() && job.Cluster.Map().Level() >= vault.SplitLevel
-	r.blockBytes = blockSize(average, job.BytesPerSecond)
+	r.splits = r.cutter.Splits() && !r.independent() && r.Cluster.Map().Level() >= vault.SplitLevel
+	r.blockBytes = blockSize(average, r.BytesPerSecond)
 
-	begun, err := r.open(ctx)
-	if err != nil {
-		return nil, false, err
+	if err := r.open(ctx); err != nil {
+		return nil, err
 	}
-	defer r.upload.end()
-	if how.small {
-		r.draft = &draft{request: api.SaveRequest{Begin: r.upload.unopened, CutOff: begun.CutOff, Parent: begun.Parent}}
-		defer func() { r.release(r.draft.buffer) }()
-	}
+	defer func() {
+		if u := r.setConcluding(true); u != nil {
+			u.end()
+		}
+		r.release(r.save.buffer)
+	}()
 	r.startReview()
-	if r.parent = newParent(r, begun); r.review != nil {
+	if r.parent = newParent(r, r.begun); r.review != nil {
 		r.expectMounts()
 	}
-	r.unread.parentRoot = begun.ParentManifest.GetRoot()
+	r.unread.parentRoot = r.begun.ParentManifest.GetRoot()
 	r.sender.init(r)
 	r.treeStore.run, r.last.run = r, r
 	r.builder, r.content = tree.NewBuilder(&r.treeStore), tree.NewContentWriter(&r.treeStore)
 
-	result = &Result{ID: r.upload.id}
 	root, err := r.send(manifest)
-	var rootRef vault.Ref
-	if err == nil && !how.small {
-		root, rootRef, err = r.last.finish(root)
-	}
 	if err != nil {
-		r.fail(err)
-		_ = r.treeStore.Flush()
-		r.upload.leave(ctx, context.Cause(r.ctx))
-		r.upload.abort(ctx)
-		return result, false, context.Cause(r.ctx)
+		return r.result(nil), r.giveUp(err)
 	}
-	var reply *api.CommitReply
-	if how.small {
-		reply, err = r.save(ctx, manifest, root)
-	} else {
-		reply, err = r.commit(ctx, manifest, root, rootRef)
-	}
+	reply, err := r.finish(manifest, root)
 	r.check(err) // a call that was given up may still read its buffer
-	if saved, none := vault.ID16[vault.BackupID](reply.GetBackup().GetId()); none == nil && r.Once && saved != r.upload.id {
+	result = r.result(reply)
+	if saved, none := vault.ID16[vault.BackupID](reply.GetBackup().GetId()); none == nil && r.Once && saved != result.ID {
 		result.ID, result.AlreadySaved = saved, true
 		r.upload.abort(ctx)
 	}
-	result.Counts, result.Retries, result.Listing = r.counts, r.upload.retries.Load(), reply.GetBackup()
-	result.NewBytes, result.SentBytes = r.sender.newBytes.Load(), r.sender.sentBytes.Load()
-	result.ReadBytes = r.readBytes.Load()
 	if reply != nil {
 		r.noteChangingName(manifest, reply.Backup)
 		result.Versioned = reply.Versioned
 	}
-	// A first backup says nothing of the size of the next.
-	if how.small { // only a Hello tells of the load
-		job.Cluster.NoteLoad(job.Source, begun.Load, time.Now())
+	if r.small { // only a Hello tells of the load
+		r.Cluster.NoteLoad(r.Source, r.begun.Load, time.Now())
 	}
-	job.Cluster.NoteSize(job.Source, result.SentBytes > smallBackupBytes && len(begun.Parent) > 0)
-	return result, len(begun.Parent) > 0, err
+	// A first backup says nothing of the size of the next.
+	r.Cluster.NoteSize(r.Source, r.upload != nil && result.SentBytes > largeBackupBytes && len(r.begun.Parent) > 0)
+	return result, err
+}
+
+func (r *run) result(reply *api.CommitReply) *Result {
+	result := &Result{
+		Counts: r.counts, Listing: reply.GetBackup(),
+		NewBytes: r.sender.newBytes.Load(), SentBytes: r.sender.sentBytes.Load(), ReadBytes: r.readBytes.Load(),
+	}
+	for _, u := range []*upload{r.hello, r.setConcluding(true)} {
+		if u != nil {
+			result.ID, result.Retries = u.id, result.Retries+u.retries.Load()
+		}
+	}
+	return result
+}
+
+// giveUp ends an attempt that has not come to its commit, and returns its first failure.
+func (r *run) giveUp(err error) error {
+	r.fail(err)
+	_ = r.treeStore.Flush()
+	if u := r.setConcluding(true); u != nil {
+		u.leave(r.interrupt, context.Cause(r.ctx))
+		u.abort(r.interrupt)
+	}
+	return context.Cause(r.ctx)
+}
+
+// finish makes the backup: by a Save if it has no upload, and otherwise, or if that is refused, by a Commit.
+func (r *run) finish(manifest *api.Manifest, root []byte) (*api.CommitReply, error) {
+	if r.setConcluding(true) == nil && r.ctx.Err() == nil && len(root) <= api.MaxSaveTreeBytes {
+		reply, err := r.save.send(manifest, root)
+		if vault.KindOf(err) != vault.Stale {
+			return reply, err
+		}
+		r.saveRefused = true
+	}
+	r.setConcluding(false)
+	_, err := r.needUpload()
+	if err == nil {
+		root, err = r.save.complete(root)
+	}
+	var rootRef vault.Ref
+	if err == nil {
+		root, rootRef, err = r.last.finish(root)
+	}
+	if err != nil {
+		return nil, r.giveUp(err)
+	}
+	return r.commit(manifest, root, rootRef)
 }
 
 // send stores all but the tree's root, which it returns.
@@ -315,7 +330,7 @@ func (r *run) send(manifest *api.Manifest) (root []byte, err error) {
 func (r *run) incomplete() bool { return r.counts.Unreadable+r.counts.Torn > 0 }
 
 // commit sends the root too, unless it has a ref or is the parent's.
-func (r *run) commit(interrupt context.Context, manifest *api.Manifest, plain []byte, ref vault.Ref) (*api.CommitReply, error) {
+func (r *run) commit(manifest *api.Manifest, plain []byte, ref vault.Ref) (*api.CommitReply, error) {
 	request := &api.CommitRequest{Manifest: manifest, Incomplete: r.incomplete(), AllowEmpty: r.AllowEmpty, Once: r.Once, Deserted: r.deserted}
 	root := vault.Pointer{Key: r.Codec.Key(plain), Size: uint32(len(plain))}
 	if root.Ref = cmp.Or(ref, r.parent.treeRef(&root.Key)); root.Ref.IsZero() {
@@ -324,7 +339,7 @@ func (r *run) commit(interrupt context.Context, manifest *api.Manifest, plain []
 		r.sender.count(len(plain), len(request.SealedRoot))
 	}
 	manifest.Root = root.Append(nil)
-	return r.upload.commit(interrupt, request)
+	return r.upload.commit(r.interrupt, request)
 }
 
 // check fails the run if err is not nil.

@@ -28,7 +28,7 @@ func (p *parent) lists(ctx context.Context, old *tree.Entry) iter.Seq2[tree.Cont
 
 func (p *parent) noteDuplicateFragments(ctx context.Context, extents []tree.Extent) error {
 	split := slices.DeleteFunc(slices.Clone(extents), func(x tree.Extent) bool { return !x.IsSplit() })
-	lists, err := tree.Fragments(ctx, p.chunks.Tree, split)
+	lists, err := tree.Fragments(ctx, p.read, split)
 	for i, list := range lists {
 		if slices.ContainsFunc(list.Extents, p.isDuplicate) {
 			p.overDuplicates.Store(split[i].Ref, true)

@@ -13,8 +13,9 @@ func (p *pipeline) visit(n *source.Node) error {
 	old := p.parent.find(n.Path)
 	p.markUncovered(n)
 	if path, found := p.emptied(n); found {
-		if p.draft != nil { // its parent may come from a replica that lags, and so be from before that was accepted
-			return errNotSmall
+		// A Hello's parent may come from a replica that lags, and so be from before that was accepted.
+		if _, err := p.needUpload(); err != nil {
+			return err
 		}
 		return api.ErrEmptied(p.Tree.Locate(path))
 	}

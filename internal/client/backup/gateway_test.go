@@ -55,11 +55,13 @@ type gateway struct {
 	greeted        *greeting
 	backups        []*committed
 	calls          []string
+	parentsAsked   []bool // by each Begin
 	putAt          map[vault.NodeID]bool
 	serial         uint64
 	checkpoints    int
 	queried, put   int // chunks
 	drafts         int
+	replaced       int // nodes, in the last save
 	running        int // queries and puts
 }
 
@@ -91,7 +93,10 @@ func newGateway(t testing.TB, chunkSize uint32) *gateway {
 	g.layout.Nodes = append(g.layout.Nodes, &site.Node{Id: 5, Name: "west-0", Address: "west-0:1", Site: 1})
 	api.Hello.Handle(g, g.hello)
 	api.Save.Handle(g, g.save)
-	api.Begin.Handle(g, g.begin)
+	api.Begin.Handle(g, func(ctx context.Context, from *vault.Identity, request *api.BeginRequest) (*api.BeginReply, error) {
+		g.parentsAsked = append(g.parentsAsked, !request.NoParent)
+		return g.begin(ctx, from, request)
+	})
 	api.Query.Handle(g, g.query)
 	api.Put.Handle(g, g.store)
 	api.Renew.Handle(g, g.renew)
@@ -227,22 +232,39 @@ func (g *gateway) save(ctx context.Context, from *vault.Identity, request *api.S
 		commit.Manifest.Root = g.backups[len(g.backups)-1].root.Append(nil)
 		return g.commit(ctx, from, commit)
 	}
-	draft, err := tree.ParseDraft(request.Tree, request.Chunks.GetKeys())
+	draft, err := tree.ParseDraft(append(request.Nodes, request.Tree), request.Chunks.GetKeys())
+	if err == nil {
+		_, err = draft.Survey(ctx, nil, tree.Earlier{}, g.fetch)
+	}
 	if err != nil {
+		delete(g.uploads, id)
 		return nil, err
 	}
 	put := cmp.Or(request.Chunks, new(api.PutRequest))
-	put.Upload = id[:]
+	put.Upload, g.replaced = id[:], len(request.Replaced)
 	stored, err := g.store(ctx, from, put)
 	if err != nil {
 		return nil, err
 	}
 	refs, _ := vault.ParseRefs(stored.Refs)
-	plain := draft.Complete(refs)
-	root := vault.Pointer{Key: g.codec.Key(plain), Size: uint32(len(plain))}
-	commit.Manifest.Root, commit.SealedRoot, commit.Grants = root.Append(nil), g.codec.SealRoot(&root.Key, plain), [][]byte{stored.Grant}
+	nodes := make([]vault.Ref, draft.Len())
+	g.serial++
+	for i := range nodes {
+		nodes[i] = vault.Ref{Pack: vault.NewPackID(0, 1, g.serial), Slot: uint16(i)}
+	}
+	done, err := draft.Complete(refs, nodes, g.codec.Key)
+	if err != nil {
+		return nil, err
+	}
+	reply := new(api.CommitReply)
+	for i, node := range done.Pointers {
+		g.sealed[node.Ref] = g.codec.SealRoot(&node.Key, done.Plain[i])
+		reply.SealedNodes, reply.NodeKeys = append(reply.SealedNodes, g.sealed[node.Ref]), append(reply.NodeKeys, node.Key[:]...)
+	}
+	g.drafts += len(nodes)
+	commit.Manifest.Root, commit.Grants = done.Pointers[len(nodes)-1].Append(nil), [][]byte{stored.Grant, refset.Of(nodes...).Encode()}
 	_, err = g.commit(ctx, from, commit)
-	return &api.CommitReply{SealedRoot: commit.SealedRoot, RootKey: root.Key[:]}, err
+	return reply, err
 }
 
 func (g *gateway) grant(id []byte, refs []vault.Ref) ([]byte, error) {

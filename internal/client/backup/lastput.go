@@ -1,8 +1,6 @@
 package backup
 
 import (
-	"errors"
-	"slices"
 	"sync"
 
 	"github.com/lockvault/lockvault/internal/base/buf"
@@ -20,15 +18,15 @@ const lastTreeBytes = 1 << 20
 type lastPut struct {
 	run *run
 
-	mu      sync.Mutex // guards this group until taking is false for good
-	taking  bool
-	wants   []want
-	buffer  *buf.Buffer
-	request api.PutRequest // its Sealed and Drafts
+	mu     sync.Mutex // guards this group until taking is false for good
+	taking bool
+	wants  []want
+	buffer *buf.Buffer
+	sealed []byte // in buffer
+	nodes  drafts
 
-	// These belong to whichever goroutine adds to the tree.
-	places map[vault.ChunkKey]int // in Drafts
-	known  *tree.Completion       // nil until it has been sent
+	// known is nil until it has been sent. It belongs to whichever goroutine adds to the tree.
+	known *tree.Completion
 }
 
 // open is called when the walk has ended.
@@ -46,41 +44,31 @@ func (l *lastPut) take(wants []want) bool {
 	if l.buffer != nil {
 		room = len(l.buffer.Bytes)
 	}
-	if !l.taking || len(l.request.Sealed)+totalBytes(wants) > room || l.slots()+len(wants) > api.MaxBatchChunks {
+	if !l.taking || len(l.sealed)+totalBytes(wants) > room || l.slots()+len(wants) > api.MaxBatchChunks {
 		return false
 	}
 	if l.buffer == nil {
 		l.buffer = buf.Take(room)
-		l.request.Sealed = l.buffer.Bytes[:0]
+		l.sealed = l.buffer.Bytes[:0]
 	}
 	for _, w := range wants {
-		start := len(l.request.Sealed)
-		l.request.Sealed = append(l.request.Sealed, w.bytes...)
+		start := len(l.sealed)
+		l.sealed = append(l.sealed, w.bytes...)
 		w.Ref = tree.DraftRef(len(l.wants))
-		l.wants = append(l.wants, want{w.pending, l.request.Sealed[start:]})
+		l.wants = append(l.wants, want{w.pending, l.sealed[start:]})
 		w.settled.Done()
 	}
 	return true
 }
 
-func (l *lastPut) slots() int { return len(l.wants) + len(l.request.Drafts) }
+func (l *lastPut) slots() int { return len(l.wants) + len(l.nodes.plain) }
 
-// keep returns a draft's place, if the put is yet to be sent and has room for it.
-func (l *lastPut) keep(key vault.ChunkKey, draft []byte) (place int, kept bool) {
+// keep points to a draft, if the put is yet to be sent and has room for it.
+func (l *lastPut) keep(draft []byte, into *vault.Pointer) bool {
+	key := l.run.Codec.Key(draft)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if place, kept = l.places[key]; kept {
-		return place, true
-	}
-	if !l.taking || l.slots() == api.MaxBatchChunks || len(draft) > api.MaxSaveTreeBytes ||
-		l.request.StoredBytes()-len(l.request.Sealed)+len(draft) > api.MaxDraftBytes {
-		return 0, false
-	}
-	if l.places == nil {
-		l.places = map[vault.ChunkKey]int{}
-	}
-	l.places[key], l.request.Drafts = len(l.request.Drafts), append(l.request.Drafts, slices.Clone(draft))
-	return l.places[key], true
+	return l.taking && l.nodes.keep(key, draft, into, api.MaxBatchChunks-len(l.wants), api.MaxDraftBytes)
 }
 
 // holds reports whether it has given out any draft ref.
@@ -92,9 +80,7 @@ func (l *lastPut) holds() bool {
 
 // addDraft is tree.Store's Add. A draft that does not fit sends the put off early, and is then completed here.
 func (l *lastPut) addDraft(draft []byte, into *vault.Pointer) error {
-	key := l.run.Codec.Key(draft)
-	if place, kept := l.keep(key, draft); kept {
-		*into = vault.Pointer{Ref: tree.DraftNodeRef(place), Key: key, Size: uint32(len(draft))}
+	if l.keep(draft, into) {
 		return nil
 	}
 	if err := l.send(false); err != nil {
@@ -112,12 +98,13 @@ func (l *lastPut) finish(root []byte) (plain []byte, ref vault.Ref, err error) {
 	if !l.holds() || !tree.IsDraft(root) {
 		return root, ref, nil
 	}
-	place, kept := l.keep(l.run.Codec.Key(root), root)
+	var drafted vault.Pointer
+	kept := l.keep(root, &drafted)
 	if err := l.send(kept); err != nil {
 		return nil, ref, err
 	}
 	if kept {
-		ref = l.known.Nodes[place].Ref
+		ref = l.known.Nodes[drafted.Ref.Slot].Ref
 	}
 	plain, err = l.known.Complete(root)
 	return plain, ref, err
@@ -131,8 +118,8 @@ func (l *lastPut) send(endsWithRoot bool) error {
 	l.mu.Lock()
 	l.taking = false
 	l.mu.Unlock()
-	request := putRequest(l.request.Sealed, l.wants)
-	request.Drafts = l.request.Drafts
+	request := putRequest(l.sealed, l.wants)
+	request.Drafts = l.nodes.plain
 	refs, err := l.run.sender.store(request, l.wants)
 	if err != nil {
 		return err
@@ -145,7 +132,7 @@ func (l *lastPut) send(endsWithRoot bool) error {
 	if endsWithRoot {
 		request.Drafts = request.Drafts[:len(request.Drafts)-1]
 	}
-	return l.storeApart(request.Drafts)
+	return l.run.treeStore.addAll(request.Drafts, l.known) // another upload had stored one of the chunks first
 }
 
 // noteStored completes the drafts as the gateway did, for their keys and for the next backup to read.
@@ -164,24 +151,4 @@ func (l *lastPut) noteStored(drafts [][]byte, refs []vault.Ref) error {
 		l.run.sender.count(len(plain), len(sealed))
 	}
 	return nil
-}
-
-// storeApart is for drafts that the gateway could not complete, since another upload had stored one of the chunks first.
-func (l *lastPut) storeApart(drafts [][]byte) error {
-	store := &l.run.treeStore
-	for i, draft := range drafts {
-		plain, err := l.known.Complete(draft)
-		if errors.Is(err, tree.ErrUnknownRef) {
-			if err = store.Flush(); err == nil {
-				plain, err = l.known.Complete(draft)
-			}
-		}
-		if err == nil {
-			err = store.addComplete(plain, &l.known.Nodes[i])
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return store.Flush()
 }

@@ -127,8 +127,10 @@ func (r *run) record(n *source.Node) error {
 	if n.Kind == 0 {
 		return nil
 	}
-	if n.Content.Level > 0 && r.draft != nil {
-		return errNotSmall
+	if n.Content.Level > 0 && r.save.limits.Nodes == 0 {
+		if _, err := r.needUpload(); err != nil {
+			return err
+		}
 	}
 	if n.Kind == tree.File && r.FileSaved != nil && r.Tree != nil {
 		r.FileSaved(r.Tree.Locate(n.Path))

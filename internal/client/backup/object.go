@@ -14,7 +14,7 @@ import (
 )
 
 // MaxSmallObject is the size up to which an object is worth holding in memory, so that it can join a group.
-const MaxSmallObject = maxDraftBytes / 2
+const MaxSmallObject = 512 << 10
 
 // stretchesAtOnce are prepared and sent while the tree waits for the first of them.
 const stretchesAtOnce = 64

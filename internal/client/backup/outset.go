@@ -1,6 +1,8 @@
 package backup
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"time"
 
@@ -49,24 +51,85 @@ func checkClosings(ctx context.Context, job *Job, age time.Duration) error {
 }
 
 // open begins an attempt. If it falls back on the stand-in, the run takes that one's context.
-func (r *run) open(ctx context.Context) (begun *api.BeginReply, err error) {
+func (r *run) open(ctx context.Context) error {
 	o := r.outset
-	if r.upload, begun, err = begin(r.ctx, r.Job, r.tactics, r.fail); err != nil {
-		return nil, err
+	u, begun, err := begin(r.ctx, r.Job, r.tactics, r.fail)
+	if err != nil {
+		return err
 	}
-	if err = o.check(r.ctx, r.Job, r.upload.id, begun); err == nil {
+	if err = o.check(r.ctx, r.Job, u.id, begun); err == nil {
 		if o.dropStandIn(); r.small && begun.MayStandIn {
-			o.startStandIn(ctx, r.Job)
+			o.startStandIn(ctx, r.Job, standInAfter)
 		}
-		return begun, nil
+	} else {
+		u.end()
+		u.abort(ctx)
+		s := o.openStandIn()
+		if s == nil {
+			return err
+		}
+		r.fail(nil)
+		r.ctx, r.fail, u, begun, o.standIn = s.ctx, s.fail, s.upload, s.begun, nil
 	}
-	r.upload.end()
-	r.upload.abort(ctx)
-	s := o.takeStandIn()
-	if s == nil {
-		return nil, err
+	if r.begun = begun; r.small {
+		r.hello, r.save.run, r.save.limits, r.save.taking = u, r, api.SaveLimitsAt(r.Cluster.Map().Level()), true
+	} else {
+		r.upload = u
 	}
-	r.fail(nil)
-	r.ctx, r.fail, r.upload = s.ctx, s.fail, s.upload
-	return s.begun, nil
+	return nil
+}
+
+// errOvertaken ends an attempt whose Hello no longer holds.
+var errOvertaken = vault.Errorf(vault.Stale, "the source has another last backup now, or an erasure case was reviewed meanwhile")
+
+// needUpload returns the attempt's upload, which it opens if there has only been a Hello. A failure fails the run.
+func (r *run) needUpload() (*upload, error) {
+	r.opening.Lock()
+	defer r.opening.Unlock()
+	if r.upload == nil && !r.concluding && r.ctx.Err() == nil {
+		r.save.stopTaking()
+		r.check(r.carryOn())
+	}
+	if r.upload == nil {
+		return nil, cmp.Or(context.Cause(r.ctx), errOvertaken)
+	}
+	return r.upload, nil
+}
+
+// carryOn opens an upload that can commit what has been read since the Hello.
+func (r *run) carryOn() error {
+	if s := r.outset.openStandIn(); s != nil {
+		if !r.isAsAtHello(s.upload.id, s.begun) {
+			return errOvertaken
+		}
+		r.upload, r.outset.standIn = s.upload, nil
+		context.AfterFunc(s.ctx, func() { r.fail(context.Cause(s.ctx)) })
+		context.AfterFunc(r.ctx, func() { s.fail(context.Cause(r.ctx)) })
+		return nil
+	}
+	u, begun, err := begin(r.ctx, r.Job, tactics{}, r.fail)
+	if err != nil {
+		return err
+	}
+	if !r.isAsAtHello(u.id, begun) {
+		u.end()
+		u.abort(r.ctx)
+		return errOvertaken
+	}
+	r.upload = u
+	return nil
+}
+
+// isAsAtHello reports whether an upload pins the Hello's parent (R3), and no case has been reviewed or closed between the two.
+func (r *run) isAsAtHello(id vault.BackupID, begun *api.BeginReply) bool {
+	return id.Home() == r.hello.id.Home() && id.Cell() == r.hello.id.Cell() &&
+		begun.CutOff == r.begun.CutOff && bytes.Equal(begun.Parent, r.begun.Parent)
+}
+
+// setConcluding returns the upload, or nil if none is open. While it is set, a read ahead in the parent opens none.
+func (r *run) setConcluding(concluding bool) *upload {
+	r.opening.Lock()
+	defer r.opening.Unlock()
+	r.concluding = concluding
+	return r.upload
 }

@@ -64,16 +64,25 @@ func (p *packer) add(wants []want) { p.plain.add(wants) }
 
 // flush sends off all that was added. No add may be under way.
 func (p *packer) flush() {
+	p.ask()
+	p.sealed.flush()
+}
+
+// ask settles or seals all that was added. What fills no query is offered to the Save.
+func (p *packer) ask() {
+	if rest := p.plain.open; rest != nil && p.run.save.take(rest.wants) {
+		p.plain.open = nil
+		p.free(rest)
+	}
 	p.plain.flush()
 	p.queries.finish()
-	p.sealed.flush()
 }
 
 // finish settles all that was added, and returns when no call is under way. What fills no put is offered to the backup's last.
 func (p *packer) finish() {
-	p.plain.flush()
-	p.queries.finish()
-	if rest := p.sealed.open; rest != nil && p.run.last.take(rest.wants) {
+	p.ask()
+	// Only one of the two gives out draft refs.
+	if rest := p.sealed.open; rest != nil && !p.run.save.holds() && p.run.last.take(rest.wants) {
 		p.sealed.open = nil
 		p.free(rest)
 	}

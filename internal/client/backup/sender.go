@@ -104,11 +104,7 @@ func (r *run) release(b *buf.Buffer) {
 
 // sendNow settles the chunks of a pipeline's only batch, on the caller's goroutine.
 func (s *sender) sendNow(wants []want) {
-	if s.run.draft != nil {
-		s.run.keepForSave(wants)
-		return
-	}
-	if !s.query(wants) {
+	if s.run.save.take(wants) || !s.query(wants) {
 		return
 	}
 	if wants = slices.DeleteFunc(wants, want.isStored); len(wants) > 0 {
@@ -150,7 +146,10 @@ func (s *sender) lookUp(wants []want) ([]vault.Ref, error) {
 	if len(wants) == 0 || s.run.ctx.Err() != nil {
 		return nil, context.Cause(s.run.ctx)
 	}
-	u := s.run.upload
+	u, err := s.run.needUpload()
+	if err != nil {
+		return nil, err
+	}
 	request := &api.QueryRequest{Upload: u.id[:], Ids: make([]byte, 0, len(wants)*len(vault.ChunkID{}))}
 	for _, w := range wants {
 		id := w.Key.ID()
@@ -191,11 +190,15 @@ func putRequest(sealed []byte, wants []want) *api.PutRequest {
 
 // store returns a ref for each chunk, and then one for each draft or for none.
 func (s *sender) store(request *api.PutRequest, wants []want) ([]vault.Ref, error) {
-	request.Upload = s.run.upload.id[:]
+	u, err := s.run.needUpload()
+	if err != nil {
+		return nil, err
+	}
+	request.Upload = u.id[:]
 	if err := s.pace(request.StoredBytes() + len(request.Keys)); err != nil {
 		return nil, err
 	}
-	refs, err := s.send(request)
+	refs, err := s.send(u, request)
 	if err != nil {
 		return nil, err
 	}
@@ -206,14 +209,13 @@ func (s *sender) store(request *api.PutRequest, wants []want) ([]vault.Ref, erro
 	for _, w := range wants {
 		fresh += int(w.Size)
 	}
-	s.run.upload.stored.Store(true)
+	u.stored.Store(true)
 	s.count(fresh, len(request.Sealed))
 	return refs, nil
 }
 
 // send makes a Put. Those of a large backup go straight to the site's cells, in turn.
-func (s *sender) send(request *api.PutRequest) ([]vault.Ref, error) {
-	u := s.run.upload
+func (s *sender) send(u *upload, request *api.PutRequest) ([]vault.Ref, error) {
 	if s.askedBytes.Load() <= stripeAfterBytes || len(request.Sealed) < directBytes {
 		return u.obtain(s.lane(), func(_ remote.Route, gateway wire.Caller) (granting, error) {
 			return api.Put.Call(u.ctx, gateway, request)

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/tree"
@@ -23,19 +24,53 @@ type awaited struct {
 	into *vault.Pointer
 }
 
-func (t *treeStore) Add(plain []byte, into *vault.Pointer) error {
-	if err := t.run.needUpload(); err != nil {
-		return err
+func (t *treeStore) Add(plain []byte, into *vault.Pointer) (err error) {
+	r := t.run
+	if r.save.isTaking() {
+		if t.inherits(plain, into) || r.save.keep(into.Key, plain, into) {
+			return nil
+		}
+		if _, err := r.needUpload(); err != nil {
+			return err
+		}
 	}
-	if t.run.last.holds() && tree.IsDraft(plain) {
-		return t.run.last.addDraft(plain, into)
+	if r.last.holds() && tree.IsDraft(plain) {
+		return r.last.addDraft(plain, into)
+	}
+	if plain, err = r.save.complete(plain); err != nil {
+		return err
 	}
 	return t.addComplete(plain, into)
 }
 
-func (t *treeStore) addComplete(plain []byte, into *vault.Pointer) error {
+// inherits names a node, and reports whether the parent has it.
+func (t *treeStore) inherits(plain []byte, into *vault.Pointer) bool {
 	*into = vault.Pointer{Key: t.run.Codec.Key(plain), Size: uint32(len(plain))}
-	if into.Ref = t.run.parent.treeRef(&into.Key); !into.Ref.IsZero() {
+	into.Ref = t.run.parent.treeRef(&into.Key)
+	return !into.Ref.IsZero()
+}
+
+// addAll completes and stores drafts whose chunks have their refs, and notes their pointers.
+func (t *treeStore) addAll(drafts [][]byte, known *tree.Completion) error {
+	for i, draft := range drafts {
+		plain, err := known.Complete(draft)
+		if errors.Is(err, tree.ErrUnknownRef) {
+			if err = t.Flush(); err == nil {
+				plain, err = known.Complete(draft)
+			}
+		}
+		if err == nil {
+			err = t.addComplete(plain, &known.Nodes[i])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return t.Flush()
+}
+
+func (t *treeStore) addComplete(plain []byte, into *vault.Pointer) error {
+	if t.inherits(plain, into) {
 		return nil
 	}
 	if t.packer == nil {

@@ -2,6 +2,7 @@ package refset
 
 import (
 	"math"
+	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 )
@@ -28,15 +29,7 @@ var errCount = vault.Errorf(vault.Damaged, "a chunk is used fewer than no times,
 func (t Tally) Add(pack vault.PackID, slots []uint16, uses int64) error {
 	used, bits := t.Refs[pack], t.Repeats[pack]
 	for _, slot := range slots {
-		var before int64
-		if used.Has(slot) {
-			before = 1
-			for n, set := range bits {
-				if set.Has(slot) {
-					before += 1 << n
-				}
-			}
-		}
+		before := usesOf(slot, used, bits)
 		after := before + uses
 		if after < 0 || before < 0 { // an overflow too
 			return errCount
@@ -60,6 +53,46 @@ func (t Tally) Add(pack vault.PackID, slots []uint16, uses int64) error {
 		t.Repeats[pack] = bits
 	}
 	return nil
+}
+
+func usesOf(slot uint16, used Slots, bits []Slots) int64 {
+	if !used.Has(slot) {
+		return 0
+	}
+	uses := int64(1)
+	for n, set := range bits {
+		if set.Has(slot) {
+			uses += 1 << n
+		}
+	}
+	return uses
+}
+
+// Count returns how many times a ref is used.
+func (t Tally) Count(ref vault.Ref) int64 {
+	return usesOf(ref.Slot, t.Refs[ref.Pack], t.Repeats[ref.Pack])
+}
+
+// CopyPack replaces a pack's counts by those of another tally, with which it then shares no memory for that pack.
+func (t Tally) CopyPack(from Tally, pack vault.PackID) {
+	delete(t.Refs, pack)
+	delete(t.Repeats, pack)
+	if slots := from.Refs[pack]; slots != nil {
+		t.Refs[pack] = slices.Clone(slots)
+	}
+	for _, slots := range from.Repeats[pack] {
+		t.Repeats[pack] = append(t.Repeats[pack], slices.Clone(slots))
+	}
+}
+
+// Take moves some packs' counts to a tally of their own.
+func (t Tally) Take(packs ...vault.PackID) Tally {
+	taken := Tally{Refs: Set{}, Repeats: Repeats{}}
+	for _, pack := range packs {
+		taken.CopyPack(t, pack)
+		t.CopyPack(Tally{}, pack)
+	}
+	return taken
 }
 
 func (s Slots) flip(slot uint16) Slots {

@@ -26,41 +26,28 @@ type Completion struct {
 
 // Complete returns the node that a draft of any type and level stands for.
 func (c *Completion) Complete(draft []byte) ([]byte, error) {
-	w, complete := writer{raw: make([]byte, 0, len(draft)+len(draft)/8)}, true
-	fill := func(p *vault.Pointer) { complete = c.fill(p) && complete }
-	if len(draft) > 1 && (draft[1] == extentNode || draft[1] == fragmentNode) {
-		list, err := parseExtents(draft, draft[1])
-		if err != nil {
-			return nil, err
-		}
-		w.start(draft[1], list.Level)
-		for i := range list.Extents {
-			fill(&list.Extents[i].Pointer)
-			w.listed(&list.Extents[i], list.Level)
-		}
-	} else {
-		n, err := parseNode(draft)
-		if err != nil {
-			return nil, err
-		}
-		w.start(entryNode, n.level)
-		var state leafState
-		for i := range n.entries {
-			e := &n.entries[i]
-			for j := range e.Content.Extents {
-				fill(&e.Content.Extents[j].Pointer)
-			}
-			w.entry(e, &state)
-		}
-		for i := range n.children {
-			fill(&n.children[i].pointer)
-			w.child(&n.children[i])
-		}
+	n, err := parseAny(draft)
+	if err != nil {
+		return nil, err
 	}
+	return c.complete(n)
+}
+
+// complete writes only the pointers anew, and copies the bytes between them.
+func (c *Completion) complete(p *parsed) ([]byte, error) {
+	w, complete := writer{raw: make([]byte, 0, len(p.raw)+len(p.raw)/8)}, true
+	spans, copied := p.spans, uint32(0)
+	p.eachPointer(func(pointer *vault.Pointer, _ bool) {
+		filled := *pointer
+		complete = c.fill(&filled) && complete
+		w.raw = append(w.raw, p.raw[copied:spans[0].start]...)
+		w.pointer(&filled)
+		copied, spans = spans[0].end, spans[1:]
+	})
 	if !complete {
 		return nil, ErrUnknownRef
 	}
-	return w.finish(), nil
+	return append(w.raw, p.raw[copied:]...), nil
 }
 
 // fill reports whether the pointer now needs nothing more.

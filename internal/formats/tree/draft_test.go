@@ -9,6 +9,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/tree"
+	"github.com/lockvault/lockvault/internal/formats/tree/treetest"
 )
 
 func rootOf(t testing.TB, entries []tree.Entry) []byte {
@@ -34,34 +35,64 @@ func drafted(t testing.TB) (raw, keys []byte, refs []vault.Ref) {
 	return rootOf(t, entries), keys, refs
 }
 
+// surveyed returns a draft that has no earlier tree.
+func surveyed(t testing.TB, s *treetest.Store, keys []byte, nodes ...[]byte) (*tree.Draft, error) {
+	d, err := tree.ParseDraft(nodes, keys)
+	if err == nil {
+		_, err = d.Survey(t.Context(), nil, tree.Earlier{}, s.Fetch)
+	}
+	return d, err
+}
+
+var rootRef = vault.Ref{Pack: vault.NewPackID(0, 2, 0)}
+
+func completeRoot(t *testing.T, d *tree.Draft, refs []vault.Ref) []byte {
+	done, err := d.Complete(refs, []vault.Ref{rootRef}, newStore().Codec.Key)
+	require.NoError(t, err)
+	return done.Plain[0]
+}
+
 func TestACompletedDraftIsTheTreeThatAnUploadWouldHaveWritten(t *testing.T) {
 	raw, keys, refs := drafted(t)
-	d, err := tree.ParseDraft(raw, keys)
+	d, err := surveyed(t, newStore(), keys, raw)
 	require.NoError(t, err)
 	others := slices.Clone(refs)
 	slices.Reverse(others)
-	require.NotEqual(t, d.Complete(others), d.Complete(refs))
-	require.Equal(t, rootOf(t, everyKind(t, newStore())), d.Complete(refs))
+	require.NotEqual(t, completeRoot(t, d, others), completeRoot(t, d, refs))
+	require.Equal(t, rootOf(t, everyKind(t, newStore())), completeRoot(t, d, refs))
 }
 
-func TestR2_ADraftUsesExactlyItsNewChunksUnderTheirOwnKeys(t *testing.T) {
+func TestR2_ADraftUsesExactlyItsNewChunksAndNodesForWhatTheyAre(t *testing.T) {
 	const keySize = len(vault.ChunkKey{})
 	raw, keys, _ := drafted(t)
 	s := newStore()
+	fileOf := func(level int, p vault.Pointer, length int64) []byte {
+		content := tree.Content{Level: level, Extents: []tree.Extent{{Pointer: p, Length: length}}}
+		return rootOf(t, []tree.Entry{{Kind: tree.Dir}, {Path: "f", Kind: tree.File, Size: length, Content: content}})
+	}
+	list := slices.Concat([]byte{1, 'X', 0, 0, 1, 2}, new(tree.DraftRef(0).Pack)[:], []byte{0}, keys[:keySize], []byte{9})
+	toList := vault.Pointer{Ref: tree.DraftNodeRef(0), Size: uint32(len(list))}
+	toChunk := vault.Pointer{Ref: tree.DraftRef(0), Key: vault.ChunkKey(keys), Size: 9}
 	for name, c := range map[string]struct {
-		raw, keys []byte
-		kind      vault.Kind
+		nodes [][]byte
+		keys  []byte
+		kind  vault.Kind
 	}{
-		"a chunk is missing": {raw, keys[:len(keys)-keySize], vault.Damaged},
-		"keys are swapped":   {raw, slices.Concat(keys[keySize:], keys[:keySize]), vault.Damaged},
-		"it is cut short":    {raw[:len(raw)-1], keys, vault.Damaged},
-		"it is empty":        {nil, nil, vault.Damaged},
-		"a chunk is unused":  {raw, slices.Concat(keys, keys[:keySize]), vault.Stale},
-		"it has more nodes":  {rootOf(t, manyFiles(t, s, 3000)), nil, vault.Stale},
-		"a file has nodes":   {rootOf(t, []tree.Entry{{Kind: tree.Dir}, file(t, s, "long", counting(0, 3000), 8)}), nil, vault.Stale},
+		"a file has a list":           {[][]byte{list, fileOf(1, toList, 9)}, keys[:keySize], 0},
+		"a chunk is missing":          {[][]byte{raw}, keys[:len(keys)-keySize], vault.Damaged},
+		"keys are swapped":            {[][]byte{raw}, slices.Concat(keys[keySize:], keys[:keySize]), vault.Damaged},
+		"it is cut short":             {[][]byte{raw[:len(raw)-1]}, keys, vault.Damaged},
+		"it is empty":                 {[][]byte{nil}, nil, vault.Damaged},
+		"it has no root":              {nil, nil, vault.Damaged},
+		"a chunk is unused":           {[][]byte{raw}, slices.Concat(keys, keys[:keySize]), vault.Stale},
+		"a node is unused":            {[][]byte{list, raw}, keys, vault.Stale},
+		"a node comes too late":       {[][]byte{fileOf(1, toList, 9), list}, keys[:keySize], vault.Damaged},
+		"a node is a file's bytes":    {[][]byte{list, fileOf(0, toList, int64(len(list)))}, keys[:keySize], vault.Damaged},
+		"a chunk is taken for a node": {[][]byte{fileOf(1, toChunk, 9)}, keys[:keySize], vault.Damaged},
+		"a stored node is a draft":    {[][]byte{fileOf(1, s.Put(list), 9)}, keys[:keySize], vault.Damaged},
 	} {
-		_, err := tree.ParseDraft(c.raw, c.keys)
-		require.ErrorIs(t, err, c.kind, name)
+		_, err := surveyed(t, s, c.keys, c.nodes...)
+		require.Equal(t, c.kind, vault.KindOf(err), "%s: %v", name, err)
 	}
 }
 
@@ -71,7 +102,7 @@ func FuzzDraft(f *testing.F) {
 	f.Add(raw, keys)
 	f.Add(rootOf(f, manyFiles(f, newStore(), 3)), []byte(nil))
 	f.Fuzz(func(t *testing.T, raw, keys []byte) {
-		d, err := tree.ParseDraft(raw, keys)
+		d, err := surveyed(t, newStore(), keys, raw)
 		if err != nil {
 			return
 		}
@@ -80,8 +111,8 @@ func FuzzDraft(f *testing.F) {
 			refs[i] = vault.Ref{Pack: vault.NewPackID(0, 1, uint64(i%3)), Slot: uint16(i)}
 			want.Add(refs[i])
 		}
-		whole := d.Complete(refs)
-		root := vault.Pointer{Ref: vault.Ref{Pack: vault.NewPackID(0, 2, 0)}, Size: uint32(len(whole))}
+		whole := completeRoot(t, d, refs)
+		root := vault.Pointer{Ref: rootRef, Size: uint32(len(whole))}
 		want.Add(root.Ref)
 		summary, err := tree.Survey(t.Context(), root, func(context.Context, []vault.Pointer) ([][]byte, error) { return [][]byte{whole}, nil })
 		require.NoError(t, err)

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/chunk"
@@ -136,6 +137,11 @@ type parser struct {
 	pathBytes int
 	ref       vault.Ref
 	packs     []vault.PackID
+	// paths is set while a leaf is skimmed.
+	paths *strings.Builder
+	// spans, unless it is nil, gets the place of each pointer in a node of size bytes.
+	spans []span
+	size  int
 }
 
 func newParser(raw []byte, nodeType byte) (*parser, error) {
@@ -174,6 +180,10 @@ func (p *parser) finish() error {
 }
 
 func (p *parser) uint(limit uint64) uint64 {
+	if raw := p.raw; len(raw) > 0 && raw[0] < 0x80 && uint64(raw[0]) <= limit {
+		p.raw = raw[1:]
+		return uint64(raw[0])
+	}
 	v, n := binary.Uvarint(p.raw)
 	if n <= 0 || v > limit {
 		p.fail(errEncoding)
@@ -207,11 +217,12 @@ func (p *parser) nextPath() string {
 	if p.pathBytes += len(p.path); p.pathBytes > maxNodePathBytes {
 		p.fail(errPath)
 	}
-	return string(p.path)
+	return p.currentPath()
 }
 
 // pointer leaves into as it is for a hole.
 func (p *parser) pointer(into *vault.Pointer) {
+	start := p.size - len(p.raw)
 	switch how := p.uint(refOldPack + uint64(len(p.packs)) - 1); how {
 	case refNone:
 		return
@@ -229,6 +240,9 @@ func (p *parser) pointer(into *vault.Pointer) {
 	into.Size = p.uint32()
 	if len(p.packs) == 0 || !validPointer(into) {
 		p.fail(errEncoding)
+	}
+	if p.spans != nil {
+		p.spans = append(p.spans, span{uint32(start), uint32(p.size - len(p.raw))})
 	}
 }
 

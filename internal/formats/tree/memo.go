@@ -227,3 +227,19 @@ func (r *recount) each(keys []subtree, read func([]subtree) ([]*digest, error), 
 	}
 	return nil
 }
+
+func addRefs(to refset.Set, extents []Extent) {
+	for i := 0; i < len(extents); {
+		if extents[i].IsHole() {
+			i++
+			continue
+		}
+		// Neighbours mostly share a pack, which is then looked up once.
+		pack := extents[i].Ref.Pack
+		slots := to[pack]
+		for ; i < len(extents) && extents[i].Ref.Pack == pack && !extents[i].IsHole(); i++ {
+			slots = slots.With(extents[i].Ref.Slot)
+		}
+		to[pack] = slots
+	}
+}

@@ -155,15 +155,19 @@ func (w *writer) child(c *child) {
 	w.pointer(&c.pointer)
 }
 
-// node is a decoded leaf, which has entries, or inner node, which has children.
+// node is a decoded leaf, which has entries unless it was only skimmed, or inner node, which has children.
 type node struct {
 	level    int
 	entries  []Entry
+	skimmed  *skimmed
 	children []child
 }
 
 func (n *node) first() string {
-	if n.level == 0 {
+	switch {
+	case n.skimmed != nil:
+		return n.skimmed.first.path
+	case n.level == 0:
 		return n.entries[0].Path
 	}
 	return n.children[0].first
@@ -175,11 +179,18 @@ func parseNode(raw []byte) (*node, error) {
 	if err != nil {
 		return nil, err
 	}
+	return p.node(false)
+}
+
+func (p *parser) node(skim bool) (*node, error) {
 	n := &node{level: p.level}
-	if n.level == 0 {
-		n.entries = p.entries()
-	} else {
+	switch {
+	case n.level > 0:
 		n.children = p.children()
+	case skim:
+		n.skimmed = p.skim()
+	default:
+		n.entries = p.entries()
 	}
 	if err := p.finish(); err != nil {
 		return nil, err
@@ -238,12 +249,21 @@ func fetchNodes(ctx context.Context, fetch Fetch, pointers []vault.Pointer) ([][
 	return raws, nil
 }
 
+// nodeParser decodes what was fetched for a pointer.
+type nodeParser func(vault.Pointer, []byte) (*node, error)
+
+func parseWhole(_ vault.Pointer, raw []byte) (*node, error) { return parseNode(raw) }
+
 func loadRoot(ctx context.Context, fetch Fetch, root vault.Pointer) (*node, error) {
+	return loadRootBy(ctx, fetch, parseWhole, root)
+}
+
+func loadRootBy(ctx context.Context, fetch Fetch, parse nodeParser, root vault.Pointer) (*node, error) {
 	raws, err := fetchNodes(ctx, fetch, []vault.Pointer{root})
 	if err != nil {
 		return nil, err
 	}
-	n, err := parseNode(raws[0])
+	n, err := parse(root, raws[0])
 	if err != nil {
 		return nil, err
 	}
@@ -255,6 +275,10 @@ func loadRoot(ctx context.Context, fetch Fetch, root vault.Pointer) (*node, erro
 
 // loadChildren reads children of a node whose level is parentLevel.
 func loadChildren(ctx context.Context, fetch Fetch, children []child, parentLevel int) ([]*node, error) {
+	return loadChildrenBy(ctx, fetch, parseWhole, children, parentLevel)
+}
+
+func loadChildrenBy(ctx context.Context, fetch Fetch, parse nodeParser, children []child, parentLevel int) ([]*node, error) {
 	pointers := make([]vault.Pointer, len(children))
 	for i := range children {
 		pointers[i] = children[i].pointer
@@ -265,7 +289,7 @@ func loadChildren(ctx context.Context, fetch Fetch, children []child, parentLeve
 	}
 	nodes := make([]*node, len(children))
 	for i := range nodes {
-		if nodes[i], err = parseNode(raws[i]); err != nil {
+		if nodes[i], err = parse(pointers[i], raws[i]); err != nil {
 			return nil, err
 		}
 		if nodes[i].level != parentLevel-1 || nodes[i].first() != children[i].first {

@@ -33,24 +33,80 @@ type Novelty struct {
 // Surveyed is a tree that is known to be sound.
 type Surveyed struct {
 	Root vault.Pointer
-	// Refs need not have the root, nor a draft's new chunks.
+	// Refs need not have the root, nor a draft's new chunks and nodes.
 	Refs  refset.Set
 	Fetch Fetch
-	// Draft, if set, stands for Root.
+	// Draft is set if it is one.
 	Draft *Draft
+	held  *held
 }
 
 // Within reports whether the tree has no chunk beyond some refs, and so nothing that a tree with those refs lacks.
 func (t Surveyed) Within(refs refset.Set) bool {
-	return (t.Draft == nil || len(t.Draft.blanks) == 0) && refs.Covers(t.Refs)
+	return (t.Draft == nil || t.Draft.chunks() == 0) && refs.Covers(t.Refs)
 }
 
 // Chunks returns how many distinct ones the tree reaches.
 func (t Surveyed) Chunks() int {
 	if t.Draft != nil {
-		return t.Refs.Len() + len(t.Draft.blanks)
+		return t.Refs.Len() + t.Draft.chunks() + t.Draft.Len() - 1
 	}
 	return t.Refs.Len()
+}
+
+// Baseline is what some earlier trees are known to have.
+type Baseline struct {
+	refs []refset.Set
+	keys *keySample // may be nil
+}
+
+// ByRefs returns a baseline that knows no keys. What is beyond it is at least what the tree with those refs lacks.
+func ByRefs(refs refset.Set) Baseline { return Baseline{refs: []refset.Set{refs}} }
+
+// sharing tells the refs that other trees have.
+type sharing struct {
+	sets  []refset.Set
+	draft *Draft // may be nil
+}
+
+func (s sharing) has(ref vault.Ref) bool {
+	ref = s.draft.resolve(ref)
+	return slices.ContainsFunc(s.sets, func(refs refset.Set) bool { return refs.Has(ref) })
+}
+
+// setCursor answers for a set, and looks a pack up only once for a run of its refs.
+type setCursor struct {
+	set   refset.Set
+	pack  vault.PackID
+	slots refset.Slots
+}
+
+// cursor returns a quick way to tell most of what is shared.
+func (s sharing) cursor() setCursor {
+	if len(s.sets) == 0 {
+		return setCursor{}
+	}
+	return setCursor{set: s.sets[0]}
+}
+
+func (c *setCursor) has(ref vault.Ref) bool {
+	if ref.Pack != c.pack {
+		c.pack, c.slots = ref.Pack, c.set[ref.Pack]
+	}
+	return c.slots.Has(ref.Slot)
+}
+
+// BaselineOf reads what some earlier trees have and this one does not share with them.
+func (t Surveyed) BaselineOf(ctx context.Context, earlier ...Surveyed) (Baseline, error) {
+	b := Baseline{keys: &keySample{keys: map[uint64]struct{}{}, highest: math.MaxUint64, most: maxComparedKeys}}
+	for _, one := range earlier {
+		gone := &difference{ctx: ctx, Surveyed: one, shared: sharing{sets: []refset.Set{t.Refs}}, isNew: b.keys.add}
+		if _, err := gone.count(); err != nil {
+			return b, err
+		}
+		b.refs = append(b.refs, one.Refs)
+	}
+	return b, nil
 }
 
 // NewSince counts what a tree has that none of some earlier ones has.
@@ -59,27 +115,22 @@ func (t Surveyed) NewSince(ctx context.Context, earlier ...Surveyed) (Novelty, e
 }
 
 // NewAmong is NewSince for only those files whose paths count. It asks about one path at a time. With nil, all count.
+// A draft's new chunk may be a copy of one that it shares, and counts until the draft is told where that is.
 func (t Surveyed) NewAmong(ctx context.Context, counts func(path string) (bool, error), earlier ...Surveyed) (Novelty, error) {
-	known := &keySample{keys: map[uint64]struct{}{}, highest: math.MaxUint64, most: maxComparedKeys}
-	for _, one := range earlier {
-		gone := &difference{ctx: ctx, Surveyed: one, shared: t.Refs.Has, isNew: known.add}
-		if _, err := gone.count(); err != nil {
-			return Novelty{}, err
-		}
+	b, err := t.BaselineOf(ctx, earlier...)
+	if err != nil {
+		return Novelty{}, err
 	}
-	inAny := func(ref vault.Ref) bool {
-		return slices.ContainsFunc(earlier, func(one Surveyed) bool { return one.Refs.Has(ref) })
-	}
-	if t.Draft != nil { // its new chunks have no refs yet, and may be copies of those that it shares
-		for i := range t.Draft.entries {
-			for _, x := range t.Draft.entries[i].Content.Extents {
-				if !x.IsHole() && inAny(x.Ref) {
-					known.add(x.ChunkKey())
-				}
-			}
-		}
-	}
-	added := &difference{ctx: ctx, Surveyed: t, shared: inAny, isNew: known.lacks, counts: counts}
+	return t.beyond(ctx, b, counts)
+}
+
+// NewBeyond is the second half of NewSince.
+func (t Surveyed) NewBeyond(ctx context.Context, b Baseline) (Novelty, error) {
+	return t.beyond(ctx, b, nil)
+}
+
+func (t Surveyed) beyond(ctx context.Context, b Baseline, counts func(path string) (bool, error)) (Novelty, error) {
+	added := &difference{ctx: ctx, Surveyed: t, shared: sharing{b.refs, t.Draft}, isNew: b.keys.lacks, counts: counts}
 	return added.count()
 }
 
@@ -104,6 +155,9 @@ func (s *keySample) add(key vault.ChunkKey) bool {
 
 // lacks answers for a key outside the sample as it did for the last one inside, which mostly lies in the same file.
 func (s *keySample) lacks(key vault.ChunkKey) bool {
+	if s == nil {
+		return true
+	}
 	if short := binary.BigEndian.Uint64(key[:]); short <= s.highest {
 		_, has := s.keys[short]
 		s.lacked = !has
@@ -115,7 +169,7 @@ func (s *keySample) lacks(key vault.ChunkKey) bool {
 type difference struct {
 	Surveyed
 	ctx    context.Context
-	shared func(vault.Ref) bool
+	shared sharing
 	counts func(path string) (bool, error) // may be nil
 
 	mu sync.Mutex // guards the rest
@@ -128,17 +182,17 @@ type difference struct {
 
 func (d *difference) count() (Novelty, error) {
 	d.under = map[vault.Ref]uint64{}
-	if d.Draft != nil {
-		err := d.files(d.Draft.entries)
-		return d.total, err
-	}
 	if d.counts != nil {
-		err := d.Unshared(d.ctx, d.shared, d.file)
+		err := d.Unshared(d.ctx, d.shared.has, d.file)
 		return d.total, err
 	}
-	root, err := loadRoot(d.ctx, d.Fetch, d.Root)
+	root, err := loadRootBy(d.ctx, d.Fetch, d.held.skim, d.Root)
 	if err != nil {
 		return Novelty{}, err
+	}
+	if root.level == 0 {
+		err = d.files(root.skimmed)
+		return d.total, err
 	}
 	work := newWorkers(d.ctx)
 	err = d.descend(work, root)
@@ -149,20 +203,20 @@ func (d *difference) count() (Novelty, error) {
 // descend reads inner nodes itself, and leaves the leaves to the workers.
 func (d *difference) descend(work workers, n *node) error {
 	if n.level == 0 {
-		return d.files(n.entries)
+		return d.files(n.skimmed)
 	}
-	unshared := slices.DeleteFunc(n.children, func(c child) bool { return d.shared(c.pointer.Ref) })
+	unshared := n.childrenBeyond(d.shared.has)
 	for len(unshared) > 0 && work.running.Err() == nil {
 		some := nextChildren(unshared)
 		unshared = unshared[len(some):]
 		read := func() error {
-			nodes, err := loadChildren(d.ctx, d.Fetch, some, n.level)
+			nodes, err := loadChildrenBy(d.ctx, d.Fetch, d.held.skim, some, n.level)
 			for i := 0; i < len(nodes) && err == nil; i++ {
 				err = d.descend(work, nodes[i])
 			}
 			return err
 		}
-		if n.level == 1 {
+		if n.level == 1 && !d.held.hasChildren(some) {
 			work.start(read)
 		} else if err := read(); err != nil {
 			return err
@@ -171,22 +225,27 @@ func (d *difference) descend(work workers, n *node) error {
 	return d.ctx.Err()
 }
 
-func (d *difference) files(entries []Entry) error {
-	for i := range entries {
-		if err := d.file(&entries[i]); err != nil {
-			return err
+func (d *difference) files(leaf *skimmed) error {
+	known := d.shared.cursor()
+	for content := range leaf.contents {
+		if slices.ContainsFunc(content.Extents, func(x Extent) bool { return !known.has(x.Ref) }) {
+			if err := d.add(content); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
 }
 
 func (d *difference) file(e *Entry) error {
-	if d.counts != nil {
-		if counts, err := d.counts(e.Path); !counts || err != nil {
-			return err
-		}
+	if counts, err := d.counts(e.Path); !counts || err != nil {
+		return err
 	}
-	bytes, err := d.newBytes(e.Content)
+	return d.add(e.Content)
+}
+
+func (d *difference) add(file Content) error {
+	bytes, err := d.newBytes(file)
 	if bytes > 0 {
 		d.mu.Lock()
 		d.total.Bytes, d.total.Files = d.total.Bytes+bytes, d.total.Files+1
@@ -203,7 +262,7 @@ func (d *difference) newBytes(c Content) (uint64, error) {
 			some = nextExtents(lists)
 		}
 		lists = lists[len(some):]
-		parts, err := loadExtents(d.ctx, d.Fetch, some, c.Level)
+		parts, err := d.held.loadExtents(d.ctx, d.Fetch, some, c.Level)
 		if err != nil {
 			return 0, err
 		}
@@ -230,7 +289,7 @@ func (d *difference) sift(c Content) (bytes uint64, lists []Extent, uses map[vau
 	defer d.mu.Unlock()
 	for i := range c.Extents {
 		x := &c.Extents[i]
-		if x.IsHole() || d.shared(x.Ref) || c.Level == 0 && !d.isNew(x.ChunkKey()) {
+		if x.IsHole() || d.shared.has(x.Ref) || c.Level == 0 && !d.isNew(x.ChunkKey()) {
 			continue
 		}
 		if c.Level == 0 && !x.IsSplit() {

@@ -21,7 +21,7 @@ func encoded(s tree.Summary) [][]byte {
 }
 
 // stored returns a summary as it comes back from the catalog.
-func stored(t *testing.T, s tree.Summary) tree.Summary {
+func stored(t testing.TB, s tree.Summary) tree.Summary {
 	parts := encoded(s)
 	var err error
 	s.Repeats, err = refset.DecodeRepeats(parts)

@@ -9,9 +9,6 @@ import (
 
 // Unshared visits, in order, the entries of a tree that are in no shared node.
 func (t Surveyed) Unshared(ctx context.Context, shared func(vault.Ref) bool, visit func(*Entry) error) error {
-	if t.Draft != nil {
-		return t.unsharedUnder(ctx, &node{entries: t.Draft.entries}, shared, visit)
-	}
 	root, err := loadRoot(ctx, t.Fetch, t.Root)
 	if err != nil {
 		return err
@@ -25,7 +22,7 @@ func (t Surveyed) unsharedUnder(ctx context.Context, n *node, shared func(vault.
 			return err
 		}
 	}
-	for rest := slices.DeleteFunc(n.children, func(c child) bool { return shared(c.pointer.Ref) }); len(rest) > 0; {
+	for rest := n.childrenBeyond(shared); len(rest) > 0; {
 		some := nextChildren(rest)
 		rest = rest[len(some):]
 		nodes, err := loadChildren(ctx, t.Fetch, some, n.level)
@@ -37,4 +34,9 @@ func (t Surveyed) unsharedUnder(ctx context.Context, n *node, shared func(vault.
 		}
 	}
 	return nil
+}
+
+// childrenBeyond returns a copy, since a node that is held is read again.
+func (n *node) childrenBeyond(shared func(vault.Ref) bool) []child {
+	return slices.DeleteFunc(slices.Clone(n.children), func(c child) bool { return shared(c.pointer.Ref) })
 }

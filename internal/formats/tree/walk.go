@@ -87,12 +87,15 @@ func (s *survey) walk(root vault.Pointer, earlier *vault.Pointer) error {
 }
 
 func (s *survey) begin(c *cursor, root vault.Pointer) error {
-	top, err := loadRoot(s.ctx, s.fetch, root)
+	top, err := loadRootBy(s.ctx, s.fetch, s.held.skim, root)
 	if err != nil {
 		return err
 	}
 	if err := s.countNode(root, c.uses); err != nil {
 		return err
+	}
+	if c.uses > 0 {
+		s.summary.OnlyRoot = top.level == 0 && !top.skimmed.hasLists
 	}
 	if top.level == 0 {
 		return s.leaf(top, "", c.uses)
@@ -100,16 +103,19 @@ func (s *survey) begin(c *cursor, root vault.Pointer) error {
 	return c.enter(top)
 }
 
-// open passes a node that the other tree lacks. It reads an inner one at once, and leaves a leaf to the workers.
+// open passes a node that the other tree lacks. It leaves a leaf that must be fetched to the workers.
 func (s *survey) open(work workers, c *cursor) error {
 	b := c.pass()
-	if err := cmp.Or(s.allow(b.pointer.Size, c.uses), s.countNode(b.pointer, c.uses)); err != nil {
+	if err := cmp.Or(s.allow(b.pointer, c.uses), s.countNode(b.pointer, c.uses)); err != nil {
 		return err
 	}
-	if b.level > 0 {
-		nodes, err := loadChildren(s.ctx, s.fetch, []child{b.child}, b.level+1)
-		if err != nil {
+	if b.level > 0 || s.held.find(b.pointer) != nil {
+		nodes, err := loadChildrenBy(s.ctx, s.fetch, s.held.skim, []child{b.child}, b.level+1)
+		switch {
+		case err != nil:
 			return err
+		case b.level == 0:
+			return s.leaf(nodes[0], c.follower(), c.uses)
 		}
 		return c.enter(nodes[0])
 	}
@@ -126,7 +132,7 @@ func (s *survey) readLeaves(work workers, c *cursor) {
 		return
 	}
 	work.start(func() error {
-		nodes, err := loadChildren(s.ctx, s.fetch, leaves, 1)
+		nodes, err := loadChildrenBy(s.ctx, s.fetch, s.held.skim, leaves, 1)
 		for i := 0; i < len(nodes) && err == nil; i++ {
 			err = s.leaf(nodes[i], followers[i], uses)
 		}
@@ -138,15 +144,15 @@ func (s *survey) readLeaves(work workers, c *cursor) {
 func (s *survey) leaf(n *node, follower string, uses int64) error {
 	var err error
 	if n.first() == "" {
-		err = position{}.admits(n.entries[0].position())
+		err = position{}.admits(n.skimmed.first)
 	}
 	if err == nil && follower != "" {
-		err = n.last().admits(position{path: follower})
+		err = n.skimmed.last.admits(position{path: follower})
 	}
 	if err != nil {
 		return damaged(err)
 	}
-	return s.countEntries(n, uses)
+	return s.countEntries(n.skimmed, uses)
 }
 
 // checkSeam checks that a path may follow a node that both trees have, where the earlier tree has not shown so.
@@ -154,13 +160,13 @@ func (s *survey) checkSeam(work workers, kept branch, follower string) {
 	work.start(func() error {
 		n := &node{level: kept.level + 1, children: []child{kept.child}}
 		for n.level > 0 {
-			nodes, err := loadChildren(s.ctx, s.fetch, n.children[len(n.children)-1:], n.level)
+			nodes, err := loadChildrenBy(s.ctx, s.fetch, s.held.skim, n.children[len(n.children)-1:], n.level)
 			if err != nil {
 				return err
 			}
 			n = nodes[0]
 		}
-		if err := n.last().admits(position{path: follower}); err != nil {
+		if err := n.skimmed.last.admits(position{path: follower}); err != nil {
 			return damaged(err)
 		}
 		return nil

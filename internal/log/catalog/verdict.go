@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/lockvault/lockvault/internal/formats/policy"
-	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
@@ -21,8 +20,8 @@ type Comparison struct {
 	// Last is the line's last backup, or its donor. It is nil if there is none, or if it could not be read. New is what it lacks.
 	Last *Backup
 	New  Amount
-	// BoundedBy is set to Last's refs if New counts all that they lack, which may be too much.
-	BoundedBy refset.Set
+	// Recount is set for a tree whose new chunks have no refs yet. Once they have it returns New, which may be less: Last may have some.
+	Recount func() Amount
 	// Donors are set at a line's first backup. The first of them is Last.
 	Donors []Donor
 	// Covered are the other backups that it should hold all of: fuller ones and, at a line's first backup, the last ones of the

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/formats/chunk"
 	"github.com/lockvault/lockvault/internal/formats/pack"
 	"github.com/lockvault/lockvault/internal/formats/policy"
 	"github.com/lockvault/lockvault/internal/formats/refset"
@@ -39,6 +38,8 @@ type Candidate struct {
 	// Summary is of its tree. While that is unstored, Refs has only what it inherits.
 	Summary    tree.Summary
 	ParentRefs refset.Set
+	// ParentRoot is zero unless it is known without opening the parent's key.
+	ParentRoot vault.Pointer
 
 	Stored   *Stored
 	Unstored *Unstored
@@ -84,22 +85,6 @@ type Completed struct {
 	Repeats refset.Repeats
 }
 
-// OneNode is the Drafts of a tree that has only a root.
-type OneNode struct {
-	*tree.Draft
-	Codec *chunk.Codec
-}
-
-// Len implements Drafts.
-func (OneNode) Len() int { return 1 }
-
-// Complete implements Drafts.
-func (d OneNode) Complete(chunks, nodes []vault.Ref) (Completed, error) {
-	plain := d.Draft.Complete(chunks)
-	root := vault.Pointer{Ref: nodes[0], Key: d.Codec.Key(plain), Size: uint32(len(plain))}
-	return Completed{Nodes: []pack.Chunk{{Sealed: d.Codec.SealRoot(&root.Key, plain)}}, Root: root}, nil
-}
-
 // Compare finds the candidate's line, and holds its tree against the earlier backups there (R17, R30). It comes before Commit.
 func (c *Committer) Compare(ctx context.Context, b *Candidate, sound tree.Surveyed) (err error) {
 	source, now := b.Upload.Source, c.Clock.Now()
@@ -111,6 +96,7 @@ func (c *Committer) Compare(ctx context.Context, b *Candidate, sound tree.Survey
 	b.compared, err = c.Comparer.Compare(ctx, compare.Newcomer{
 		Surveyed: sound, Source: source, Line: b.identity.Line(b.filters), Manifest: b.Manifest,
 		Deserted: b.Deserted, Incomplete: b.Incomplete,
+		Parent: compare.Parent{ID: b.Upload.Parent, Refs: b.ParentRefs, Root: b.ParentRoot},
 	})
 	return err
 }

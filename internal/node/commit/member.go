@@ -8,7 +8,6 @@ import (
 	"github.com/lockvault/lockvault/internal/formats/pack"
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/node/compare"
 	"github.com/lockvault/lockvault/internal/node/group"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
@@ -49,9 +48,8 @@ func (u *Unstored) treeBytes() int {
 // member is a candidate in its groups. It is a group.Content.
 type member struct {
 	group.Member
-	committer  *Committer
-	candidate  *Candidate
-	sealedRoot []byte
+	committer *Committer
+	candidate *Candidate
 	// command is set for a stored candidate.
 	command *catalog.Command
 	// asked is a time before the sites were first asked about it, and reconfirmed says that its group has asked again (R19).
@@ -81,7 +79,7 @@ func (c *Committer) commitUnstored(ctx context.Context, b *Candidate) (*api.Comm
 	if err != nil {
 		return nil, err
 	}
-	reply := &api.CommitReply{Backup: m.Backup.Listing(), SealedRoot: m.sealedRoot, RootKey: b.Root.Key[:], Known: m.Known}
+	reply := &api.CommitReply{Backup: m.Backup.Listing(), Known: m.Known}
 	if b.Alone {
 		answer, err := c.answerParked(ctx, b.From, m.Backup)
 		reply.Backup = answer.GetBackup()
@@ -103,15 +101,15 @@ func (m *member) Tree(chunks, nodes []vault.Ref) ([]pack.Chunk, error) {
 	if err != nil {
 		return nil, err
 	}
-	b.Root, b.Summary.Repeats, m.sealedRoot = completed.Root, completed.Repeats, completed.Nodes[len(nodes)-1].Sealed
+	b.Root, b.Summary.Repeats = completed.Root, completed.Repeats
 	return completed.Nodes, nil
 }
 
 // Commit implements group.Content.
 func (m *member) Commit(ctx context.Context, refs refset.Set, key *vault.BackupKey, date int64) (*catalog.Commit, error) {
 	b, c := m.candidate, m.committer
-	if root, ok := b.Unstored.Tree.(OneNode); ok {
-		compare.Recount(&b.compared, root.Draft)
+	if b.compared.Recount != nil {
+		b.compared.New = b.compared.Recount()
 	}
 	b.identity = c.identify(b, time.UnixMilli(date))
 	if b.compared.Series != b.identity.Series { // this node's clock is wrong by days

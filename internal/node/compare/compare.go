@@ -9,6 +9,7 @@ import (
 	"log/slog"
 
 	"github.com/lockvault/lockvault/internal/base/clock"
+	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/tree"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
@@ -28,6 +29,8 @@ type Config struct {
 	Keys   *keys.Service
 	// Fetch reads and opens chunks at this site.
 	Fetch tree.Fetch
+	// Lookup asks the index. It returns a ref or zero for each chunk.
+	Lookup func(context.Context, []vault.ChunkID) []vault.Ref
 }
 
 // Service compares backups at one node.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/policy"
+	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/formats/tree"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/protocol/api"
@@ -25,8 +26,16 @@ type Newcomer struct {
 	// These are as in a CommitRequest.
 	Deserted   [][]byte
 	Incomplete bool
+	Parent     Parent
 	// stored is its record, if it is being judged again.
 	stored *catalog.Backup
+}
+
+// Parent is what is at hand of the backup that a newcomer builds on, and need not be read again. Any part may be zero.
+type Parent struct {
+	ID   []byte
+	Refs refset.Set
+	Root vault.Pointer
 }
 
 // Compare holds a new backup against the last of its line (R30), and refuses it if a folder has been emptied since (R17).

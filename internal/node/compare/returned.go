@@ -30,6 +30,7 @@ func (s *Service) countSinceFormer(ctx context.Context, n Newcomer, earlier []*o
 	if err != nil {
 		return err
 	}
+	s.locate(ctx, n)
 	returned, err := n.NewAmong(ctx, cameBack(former, earlier), append(treesOf(earlier), former.tree)...)
 	c.Returned = catalog.Amount(returned)
 	return err

@@ -1,11 +1,13 @@
 package compare
 
 import (
+	"bytes"
 	"context"
 	"path"
 	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/formats/tree"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/protocol/api"
@@ -49,7 +51,7 @@ func (s *Service) compareWithAll(ctx context.Context, p pairing, unread unreadPa
 	var earlier []*openBackup
 	for _, record := range slices.Concat([]*catalog.Backup{p.last}, fuller) {
 		b := &openBackup{Backup: record}
-		if b.tree.Refs, err = s.Twin.Refs(b.ID()); err != nil {
+		if b.tree.Refs, err = s.refsOf(p, b); err != nil {
 			return c, err
 		}
 		if (p.donor == nil || p.donor.covered) && record.LeavesOutAll(p.Line.Filters) {
@@ -61,7 +63,7 @@ func (s *Service) compareWithAll(ctx context.Context, p pairing, unread unreadPa
 		if p.donor == nil && len(fuller)+len(p.Deserted)+len(unread) == 0 && p.settleByRefs(b, &c) {
 			return c, nil
 		}
-		if err := s.openTree(ctx, b); err != nil {
+		if err := s.openFor(ctx, p, b); err != nil {
 			return c, err
 		}
 		if err := p.checkDeserted(b); err != nil {
@@ -83,18 +85,30 @@ func (p pairing) settleByRefs(last *openBackup, c *catalog.Comparison) bool {
 	if p.Draft == nil {
 		return false
 	}
-	bound := catalog.Amount(p.Draft.NewBeyond(last.tree.Refs))
-	if bound.CanAlarm() {
+	baseline := tree.ByRefs(last.tree.Refs)
+	bound, err := p.Draft.NewBeyond(baseline)
+	if err != nil || catalog.Amount(bound).CanAlarm() {
 		return false
 	}
-	c.New, c.BoundedBy = bound, last.tree.Refs
+	c.New, c.Recount = catalog.Amount(bound), p.recounting(baseline, bound)
 	return true
 }
 
-// Recount corrects a comparison that went by refs alone, once the draft's new chunks have theirs. Some may have been stored already.
-func Recount(c *catalog.Comparison, draft *tree.Draft) {
-	if c.BoundedBy != nil {
-		c.New = catalog.Amount(draft.NewBeyond(c.BoundedBy))
+// recounting returns the Recount of a comparison that has counted a draft against a baseline.
+func (p pairing) recounting(baseline tree.Baseline, counted tree.Novelty) func() catalog.Amount {
+	draft := p.Draft
+	return func() catalog.Amount {
+		if fresh, err := draft.NewBeyond(baseline); err == nil {
+			return catalog.Amount(fresh)
+		}
+		return catalog.Amount(counted)
+	}
+}
+
+// locate asks the index where a draft's new chunks are, for counts that cannot be corrected later. An earlier backup may have some.
+func (s *Service) locate(ctx context.Context, n Newcomer) {
+	if n.Draft != nil {
+		n.Draft.Locate(func(ids []vault.ChunkID) []vault.Ref { return s.Lookup(ctx, ids) })
 	}
 }
 
@@ -155,8 +169,19 @@ func (s *Service) displaced(p pairing) []*catalog.Backup {
 
 // count fills in how much is new. The earlier backups begin with the last.
 func (s *Service) count(ctx context.Context, p pairing, earlier []*openBackup, c *catalog.Comparison) error {
-	fresh, err := p.NewSince(ctx, earlier[0].tree)
-	c.New = catalog.Amount(fresh)
+	// Only a count that needs no reading can be repeated in a group.
+	recounts := p.Draft != nil && p.donor == nil && len(earlier) == 1 && p.isParent(earlier[0])
+	if !recounts {
+		s.locate(ctx, p.Newcomer)
+	}
+	baseline, err := p.BaselineOf(ctx, earlier[0].tree)
+	if err != nil {
+		return err
+	}
+	fresh, err := p.NewBeyond(ctx, baseline)
+	if c.New = catalog.Amount(fresh); recounts {
+		c.Recount = p.recounting(baseline, fresh)
+	}
 	if err == nil && len(earlier) > 1 {
 		fresh, err = p.NewSince(ctx, treesOf(earlier)...)
 		c.Unseen = catalog.Amount(fresh)
@@ -178,13 +203,38 @@ type openBackup struct {
 	reader   *tree.Reader
 }
 
+func (n Newcomer) isParent(b *openBackup) bool { return bytes.Equal(b.Id, n.Parent.ID) }
+
+func (s *Service) refsOf(p pairing, b *openBackup) (refset.Set, error) {
+	if p.isParent(b) && len(p.Parent.Refs) > 0 {
+		return p.Parent.Refs, nil
+	}
+	return s.Twin.Refs(b.ID())
+}
+
+// openFor is openTree, but uses what came of the parent. Only a donor's manifest is ever looked at.
+func (s *Service) openFor(ctx context.Context, p pairing, b *openBackup) error {
+	if p.isParent(b) && p.Parent.Root.Size > 0 && p.donor == nil {
+		b.tree.Root, b.tree.Fetch = p.Parent.Root, s.fetchPatiently
+	} else if err := s.openTree(ctx, b); err != nil {
+		return err
+	}
+	if p.Draft != nil {
+		p.Draft.Lend(&b.tree)
+	}
+	b.reader = tree.NewReader(ctx, b.tree.Root, b.tree.Fetch)
+	return nil
+}
+
+func (s *Service) fetchPatiently(ctx context.Context, pointers []vault.Pointer) ([][]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, comparePatience)
+	defer cancel()
+	return s.Fetch(ctx, pointers)
+}
+
 // openTree fills in all but the tree's refs.
 func (s *Service) openTree(ctx context.Context, b *openBackup) (err error) {
-	b.tree.Fetch = func(ctx context.Context, pointers []vault.Pointer) ([][]byte, error) {
-		ctx, cancel := context.WithTimeout(ctx, comparePatience)
-		defer cancel()
-		return s.Fetch(ctx, pointers)
-	}
+	b.tree.Fetch = s.fetchPatiently
 	patient, cancel := context.WithTimeout(ctx, comparePatience)
 	defer cancel()
 	if b.manifest, err = s.manifest(patient, b.Backup); err != nil {

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"hash"
+	"slices"
 	"sync"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -42,6 +43,20 @@ func (s *GrantSigner) tag(upload vault.BackupID, body []byte) []byte {
 // Issue returns a grant of claimed refs to one upload.
 func (s *GrantSigner) Issue(upload vault.BackupID, refs refset.Set, liveAfter vault.Cycles) []byte {
 	return s.issue(grantClaimed, upload, refs, liveAfter)
+}
+
+// Vouch returns a backup's root with a tag, by which any node knows it again without opening the backup's key.
+func (s *GrantSigner) Vouch(backup vault.BackupID, root []byte) []byte {
+	return append(s.tag(vault.BackupID{}, slices.Concat(backup[:], root)), root...) // no upload has that ID
+}
+
+// Vouched returns the root in a voucher, if Vouch made that for the backup.
+func (s *GrantSigner) Vouched(backup vault.BackupID, voucher []byte) (_ vault.Pointer, valid bool) {
+	if len(voucher) < grantTagSize || !hmac.Equal(voucher, s.Vouch(backup, voucher[grantTagSize:])) {
+		return vault.Pointer{}, false
+	}
+	root, err := vault.ParsePointer(voucher[grantTagSize:])
+	return root, err == nil
 }
 
 // writtenIn returns the refs of the chunks that an upload sent, from grants that have been redeemed.

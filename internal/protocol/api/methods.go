@@ -10,21 +10,33 @@ import (
 const (
 	MaxBatchChunks = vault.MaxSlots
 	MaxBatchBytes  = 8 << 20
-	// MaxDraftBytes bounds a Put's drafts together, and MaxSaveTreeBytes each.
+	// MaxDraftBytes bounds a Put's drafts together.
 	MaxDraftBytes = 1 << 20
 )
 
-// Limits of one Save.
-const (
-	MaxSaveChunks    = 1024
-	MaxSaveBytes     = 2 << 20
-	MaxSaveTreeBytes = 256 << 10
-)
+// MaxSaveTreeBytes bounds each plain node of a Save or a Put.
+const MaxSaveTreeBytes = 256 << 10
+
+// SaveLimits are those of one Save.
+type SaveLimits struct {
+	// Chunks counts the new ones, and Bytes their sealed size.
+	Chunks, Bytes int
+	// Nodes counts the new ones below the root, and NodeBytes their plain size. The replaced ones have the same limits again.
+	Nodes, NodeBytes int
+}
+
+// SaveLimitsAt returns the limits of a cluster at a format level.
+func SaveLimitsAt(level vault.Level) SaveLimits {
+	if level < vault.LineLevel {
+		return SaveLimits{Chunks: 1024, Bytes: 2 << 20}
+	}
+	return SaveLimits{Chunks: 2048, Bytes: 4 << 20, Nodes: 1024, NodeBytes: 2 << 20}
+}
 
 // Readers are the roles that may read a backup's contents; a source, only its own.
 const Readers = vault.RoleSource | vault.RoleRestore
 
-// The calls that make a small backup.
+// The calls that make a backup with few changes, whatever the size of its tree.
 var (
 	Hello = wire.NewMethod[BeginRequest, BeginReply]("upload.hello", vault.RoleSource, wire.Upload|wire.NeedsLeader|wire.NeedsTwin)
 	Save  = wire.NewMethod[SaveRequest, CommitReply]("upload.save", vault.RoleSource, wire.Upload|wire.NeedsTwin)

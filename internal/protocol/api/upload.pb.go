@@ -219,6 +219,8 @@ type BeginReply struct {
 	CutOff uint64 `protobuf:"varint,7,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
 	// Only if a Hello asked for it.
 	ParentRoot []byte `protobuf:"bytes,8,opt,name=parent_root,json=parentRoot,proto3" json:"parent_root,omitempty"`
+	// From Hello: the servers' signed word of where the parent's root is. Hand it back, and the Save need not open the parent's key.
+	RootVoucher []byte `protobuf:"bytes,9,opt,name=root_voucher,json=rootVoucher,proto3" json:"root_voucher,omitempty"`
 	// An encoded refset: the parent's chunks that are second copies. Look them up as if they were new.
 	Duplicates []byte `protobuf:"bytes,20,opt,name=duplicates,proto3" json:"duplicates,omitempty"`
 	// For the Commit or the Save. GetTicket gives a newer one.
@@ -308,6 +310,13 @@ func (x *BeginReply) GetCutOff() uint64 {
 func (x *BeginReply) GetParentRoot() []byte {
 	if x != nil {
 		return x.ParentRoot
+	}
+	return nil
+}
+
+func (x *BeginReply) GetRootVoucher() []byte {
+	if x != nil {
+		return x.RootVoucher
 	}
 	return nil
 }
@@ -829,6 +838,9 @@ type CommitReply struct {
 	RootKey    []byte `protobuf:"bytes,3,opt,name=root_key,json=rootKey,proto3" json:"root_key,omitempty"`
 	// For each chunk, whether the cluster had it already.
 	Known []bool `protobuf:"varint,4,rep,packed,name=known,proto3" json:"known,omitempty"`
+	// The Save's other nodes as they were stored, also for the cache, and their keys, 32 bytes each.
+	SealedNodes [][]byte `protobuf:"bytes,5,rep,name=sealed_nodes,json=sealedNodes,proto3" json:"sealed_nodes,omitempty"`
+	NodeKeys    []byte   `protobuf:"bytes,6,opt,name=node_keys,json=nodeKeys,proto3" json:"node_keys,omitempty"`
 	// Level 3, for an object: whether its bucket kept versions at the commit.
 	Versioned     *bool `protobuf:"varint,860,opt,name=versioned,proto3,oneof" json:"versioned,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -893,6 +905,20 @@ func (x *CommitReply) GetKnown() []bool {
 	return nil
 }
 
+func (x *CommitReply) GetSealedNodes() [][]byte {
+	if x != nil {
+		return x.SealedNodes
+	}
+	return nil
+}
+
+func (x *CommitReply) GetNodeKeys() []byte {
+	if x != nil {
+		return x.NodeKeys
+	}
+	return nil
+}
+
 func (x *CommitReply) GetVersioned() bool {
 	if x != nil && x.Versioned != nil {
 		return *x.Versioned
@@ -900,8 +926,9 @@ func (x *CommitReply) GetVersioned() bool {
 	return false
 }
 
-// SaveRequest makes a small backup in one call, after a Hello, which takes a BeginRequest and opens nothing.
-// It may be repeated at any node of the cell that answered. If it fails as Stale, begin an upload instead.
+// SaveRequest makes a backup with few changes in one call, after a Hello, which takes a BeginRequest and opens nothing.
+// It may be repeated at any node of the cell that answered. If it fails as Stale, begin an upload. The same
+// chunks and nodes serve that if its BeginReply has the Hello's parent and cut_off.
 type SaveRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As sent with the Hello, and as it answered.
@@ -910,8 +937,13 @@ type SaveRequest struct {
 	Parent []byte        `protobuf:"bytes,3,opt,name=parent,proto3" json:"parent,omitempty"`
 	// The chunks that the parent lacks. Their upload is not set.
 	Chunks *PutRequest `protobuf:"bytes,4,opt,name=chunks,proto3" json:"chunks,omitempty"`
-	// The plain tree, of one node, in which those have draft refs. Empty if it is the parent's.
+	// The tree's plain root, in which those and the nodes have draft refs. Empty if it is the parent's.
 	Tree []byte `protobuf:"bytes,5,opt,name=tree,proto3" json:"tree,omitempty"`
+	// Level 4: the other plain nodes that the parent lacks. Each comes after those that it points to.
+	Nodes [][]byte `protobuf:"bytes,9,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// Plain nodes of the parent that the tree no longer has. The gateway reads any that is missing, or that no key leads to.
+	Replaced    [][]byte `protobuf:"bytes,10,rep,name=replaced,proto3" json:"replaced,omitempty"`
+	RootVoucher []byte   `protobuf:"bytes,11,opt,name=root_voucher,json=rootVoucher,proto3" json:"root_voucher,omitempty"`
 	// Without a root.
 	Manifest      *Manifest `protobuf:"bytes,6,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	Incomplete    bool      `protobuf:"varint,7,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
@@ -983,6 +1015,27 @@ func (x *SaveRequest) GetChunks() *PutRequest {
 func (x *SaveRequest) GetTree() []byte {
 	if x != nil {
 		return x.Tree
+	}
+	return nil
+}
+
+func (x *SaveRequest) GetNodes() [][]byte {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *SaveRequest) GetReplaced() [][]byte {
+	if x != nil {
+		return x.Replaced
+	}
+	return nil
+}
+
+func (x *SaveRequest) GetRootVoucher() []byte {
+	if x != nil {
+		return x.RootVoucher
 	}
 	return nil
 }
@@ -1127,7 +1180,7 @@ const file_internal_protocol_api_upload_proto_rawDesc = "" +
 	"\x04park\x18\xcc\x03 \x01(\bR\x04park\x122\n" +
 	"\aoutline\x18\xb4\x06 \x01(\v2\x17.lockvault.api.ManifestR\aoutline\x12\x17\n" +
 	"\x06stream\x18\x98\a \x01(\bR\x06stream\x12\x15\n" +
-	"\x05stays\x18\xc0\a \x01(\bR\x05stays\"\xe7\x03\n" +
+	"\x05stays\x18\xc0\a \x01(\bR\x05stays\"\x8a\x04\n" +
 	"\n" +
 	"BeginReply\x12\x16\n" +
 	"\x06upload\x18\x01 \x01(\fR\x06upload\x12\x16\n" +
@@ -1139,7 +1192,8 @@ const file_internal_protocol_api_upload_proto_rawDesc = "" +
 	"mapVersion\x12\x17\n" +
 	"\acut_off\x18\a \x01(\x04R\x06cutOff\x12\x1f\n" +
 	"\vparent_root\x18\b \x01(\fR\n" +
-	"parentRoot\x12\x1e\n" +
+	"parentRoot\x12!\n" +
+	"\froot_voucher\x18\t \x01(\fR\vrootVoucher\x12\x1e\n" +
 	"\n" +
 	"duplicates\x18\x14 \x01(\fR\n" +
 	"duplicates\x12.\n" +
@@ -1189,22 +1243,28 @@ const file_internal_protocol_api_upload_proto_rawDesc = "" +
 	"allowEmpty\x12\x1b\n" +
 	"\bdeserted\x18\xb4\x06 \x03(\fR\bdeserted\x12\x13\n" +
 	"\x04once\x18\xd2\x01 \x01(\bR\x04once\x12.\n" +
-	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticketJ\x04\b\a\x10\b\"\xc0\x01\n" +
+	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticketJ\x04\b\a\x10\b\"\x80\x02\n" +
 	"\vCommitReply\x12-\n" +
 	"\x06backup\x18\x01 \x01(\v2\x15.lockvault.api.BackupR\x06backup\x12\x1f\n" +
 	"\vsealed_root\x18\x02 \x01(\fR\n" +
 	"sealedRoot\x12\x19\n" +
 	"\broot_key\x18\x03 \x01(\fR\arootKey\x12\x14\n" +
-	"\x05known\x18\x04 \x03(\bR\x05known\x12\"\n" +
+	"\x05known\x18\x04 \x03(\bR\x05known\x12!\n" +
+	"\fsealed_nodes\x18\x05 \x03(\fR\vsealedNodes\x12\x1b\n" +
+	"\tnode_keys\x18\x06 \x01(\fR\bnodeKeys\x12\"\n" +
 	"\tversioned\x18\xdc\x06 \x01(\bH\x00R\tversioned\x88\x01\x01B\f\n" +
 	"\n" +
-	"_versioned\"\xfb\x02\n" +
+	"_versioned\"\xd0\x03\n" +
 	"\vSaveRequest\x121\n" +
 	"\x05begin\x18\x01 \x01(\v2\x1b.lockvault.api.BeginRequestR\x05begin\x12\x17\n" +
 	"\acut_off\x18\x02 \x01(\x04R\x06cutOff\x12\x16\n" +
 	"\x06parent\x18\x03 \x01(\fR\x06parent\x121\n" +
 	"\x06chunks\x18\x04 \x01(\v2\x19.lockvault.api.PutRequestR\x06chunks\x12\x12\n" +
-	"\x04tree\x18\x05 \x01(\fR\x04tree\x123\n" +
+	"\x04tree\x18\x05 \x01(\fR\x04tree\x12\x14\n" +
+	"\x05nodes\x18\t \x03(\fR\x05nodes\x12\x1a\n" +
+	"\breplaced\x18\n" +
+	" \x03(\fR\breplaced\x12!\n" +
+	"\froot_voucher\x18\v \x01(\fR\vrootVoucher\x123\n" +
 	"\bmanifest\x18\x06 \x01(\v2\x17.lockvault.api.ManifestR\bmanifest\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18\a \x01(\bR\n" +

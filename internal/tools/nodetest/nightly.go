@@ -21,8 +21,12 @@ type Nightly struct {
 
 // BackUp backs up the folder as it is now.
 func (n *Nightly) BackUp(ctx context.Context, source string) (*client.BackupResult, error) {
+	return n.backUp(ctx, client.BackupOptions{Source: source})
+}
+
+func (n *Nightly) backUp(ctx context.Context, options client.BackupOptions) (*client.BackupResult, error) {
 	from := n.ClientWith(client.Options{Site: "west", Cache: &n.cache, Network: &n.Network})
-	return from.Backup(ctx, client.FromFS(n.Folder), client.BackupOptions{Source: source})
+	return from.Backup(ctx, client.FromFS(n.Folder), options)
 }
 
 // MustBackUp is BackUp that must succeed.
@@ -36,7 +40,10 @@ func (n *Nightly) MustBackUp(source string) *client.BackupResult {
 func (n *Nightly) Spread(source string) (own, other []*Machine) {
 	for spread := false; !spread; {
 		n.Folder.Files++
-		cell := n.MustBackUp(source).ID.Cell()
+		// With a limit it opens an upload, whose packs go to the cells in turn. Those of groups stay in one cell for long.
+		saved, err := n.backUp(n.T.Context(), client.BackupOptions{Source: source, BytesPerSecond: 1 << 40})
+		require.NoError(n.T, err)
+		cell := saved.ID.Cell()
 		time.Sleep(time.Second)
 		own, other = n.Site(0)[int(cell)*config.MinCellNodes:][:config.MinCellNodes], n.Site(0)[int(1-cell)*config.MinCellNodes:][:config.MinCellNodes]
 		n.View(own[0], func(r rsm.Reader) {

@@ -76,7 +76,7 @@ func TestR3_TheParentIsTheLastOfTheLineOrOfOneThatOverlaps(t *testing.T) {
 	})
 }
 
-func TestR30_ASmallBackupThatCannotRaiseAnAlarmIsCountedWithoutAKey(t *testing.T) {
+func TestR30_ASmallBackupIsCountedWithoutAKey(t *testing.T) {
 	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
 		var fetched atomic.Int64
 		c.Steer(func(call *nodetest.HeldCall) error {
@@ -97,7 +97,8 @@ func TestR30_ASmallBackupThatCannotRaiseAnAlarmIsCountedWithoutAKey(t *testing.T
 		save(c, "east", client.FromFS(files))
 		forMany, _ := change(chartsFrom(1000, 25))
 		forFew, churn := change(chartsFrom(2000, 24))
-		require.Less(t, forFew, forMany)
+		const byHellos = 2 * 4 // a client without a cache makes two, and each asks for four shards
+		require.Equal(t, []int64{byHellos, byHellos}, []int64{forFew, forMany})
 		require.Equal(t, client.Churn{NewBytes: 24 * chartBytes, ChangedFiles: 24}, churn)
 		_, churn = change(charts{3000, 399, 398})
 		require.Equal(t, client.Churn{NewBytes: chartBytes, ChangedFiles: 1}, churn, "copies of its other files are not new")

@@ -1,0 +1,129 @@
+package nights_test
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/tools/nodetest"
+)
+
+// What a meter counts, beside the calls of each method.
+const (
+	calls, entries, syncs = "calls", "log entries", "syncs"
+
+	shardReads, keyReads, uploads = "shard.get", "keys.fetch", "gateway.turn"
+)
+
+// meter counts what the nodes do.
+type meter struct {
+	mu     sync.Mutex
+	counts map[string]int
+}
+
+func newMeter(s *nodetest.Steered) *meter {
+	m := &meter{counts: map[string]int{}}
+	s.Steer(func(call *nodetest.HeldCall) error {
+		m.add(calls, call.Method)
+		return call.Send()
+	})
+	s.BeforeProposals(func(*nodetest.Proposal) { m.add(entries) })
+	return m
+}
+
+// countSyncs restarts the nodes on disks that count them.
+func (m *meter) countSyncs(s *nodetest.Steered) {
+	s.CutPower(s.Machines, 100, rand.New(rand.NewPCG(1, 1)))
+	s.Mount = func(disk vfs.FS) vfs.FS {
+		return errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData {
+				m.add(syncs)
+			}
+			return nil
+		}))
+	}
+	s.Boot(s.Machines)
+	s.Healthy()
+}
+
+func (m *meter) add(names ...string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, name := range names {
+		m.counts[name]++
+	}
+}
+
+// during returns the counts of some work, with all else that the nodes do meanwhile.
+func (m *meter) during(work func()) map[string]int {
+	m.mu.Lock()
+	clear(m.counts)
+	m.mu.Unlock()
+	work()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return maps.Clone(m.counts)
+}
+
+// The nodes' CPU follows these counts, and they do not drift with the machine. If a change raises one, journal/save-any-tree.md
+// says what that costs. Syncs and calls take simulated time here, as otherwise nobody would arrive while a group is on its way.
+func TestAnOrdinaryNightKeepsToItsCounts(t *testing.T) {
+	oneHostASite := func(m *site.Map) { // and so one entry node
+		for _, n := range m.Nodes {
+			n.Address = fmt.Sprint(nodetest.SiteNames[n.Site], ":", n.Id)
+		}
+	}
+	nodetest.WithSteeredMap(t, 1, oneHostASite, func(t *testing.T, s *nodetest.Steered) {
+		const crowd = 96
+		counter := newMeter(s)
+		counter.countSyncs(s)
+		var machines []*machine
+		var clients []*client.Client
+		for number := range uint64(crowd) {
+			machines = append(machines, newMachine(s, number))
+			clients = append(clients, machines[number].connect())
+		}
+		night := func(count int) {
+			var all sync.WaitGroup
+			for i, m := range machines[:count] {
+				m.edit(m.some(30)) // enough for the comparison to go by keys
+				all.Go(func() {
+					time.Sleep(time.Duration(i) * 3 * time.Millisecond)
+					m.backUp(clients[i])
+				})
+			}
+			all.Wait()
+		}
+		night(crowd)
+		s.Ail(&nodetest.Ailment{Sync: 2 * time.Millisecond, Delay: time.Millisecond})
+		for _, c := range []struct {
+			backups int
+			most    map[string]int // for each backup
+		}{
+			{crowd, map[string]int{calls: 25, entries: 1, syncs: 8, keyReads: 4}},
+			{1, map[string]int{calls: 380, entries: 12, syncs: 140, keyReads: 4}},
+		} {
+			time.Sleep(10 * time.Second)
+			counts := counter.during(func() { night(c.backups) })
+			t.Logf("%d at once: %v", c.backups, counts)
+			for name, most := range c.most {
+				assert.Positive(t, counts[name], name)
+				assert.LessOrEqual(t, counts[name], most*c.backups, "%s of %d backups", name, c.backups)
+			}
+			assert.Zero(t, counts[shardReads]+counts[uploads])
+		}
+
+		machines[0].cache = new(nodetest.MapCache)
+		cold := counter.during(func() { machines[0].night() })
+		assert.Positive(t, cold[shardReads]*cold[uploads], "the meter sees both")
+	})
+}
