@@ -72,3 +72,16 @@ func TestASourceCanBeFoundWhereverItStarted(t *testing.T) {
 		m.OpenCatalog(next)
 	}
 }
+
+func TestOnlyAnOlderClusterLooksForMovedSources(t *testing.T) {
+	older, young := founded(8, 64), founded(8, 64)
+	young.Settings = DefaultSettings()
+	asked := 0
+	for i := range 100 {
+		source := fmt.Sprint("laptop-", i)
+		require.Equal(t, []vault.CellID{young.CellFor(source)}, young.MayHaveHeld(source))
+		require.Contains(t, older.MayHaveHeld(source), vault.CellID(0))
+		asked += len(older.MayHaveHeld(source))
+	}
+	require.Greater(t, asked, 200)
+}

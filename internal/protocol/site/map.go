@@ -24,6 +24,7 @@ func DefaultSettings() *Settings {
 		PolicyDelay:        int64(72 * time.Hour),
 		CompactionDeadline: int64(7 * 24 * time.Hour),
 		CleanupInterval:    int64(10 * time.Minute),
+		SourcesUnmoved:     vault.KnownLevel >= vault.LineLevel,
 	}
 	if vault.KnownLevel > vault.FirstLevel {
 		s.FormatLevel = uint32(vault.KnownLevel)

@@ -607,9 +607,11 @@ type Settings struct {
 	// How many backups officers may erase or redact in a day without a second person. 0 stands for the default.
 	ErasuresPerDay uint32 `protobuf:"varint,700,opt,name=erasures_per_day,json=erasuresPerDay,proto3" json:"erasures_per_day,omitempty"`
 	// Level 4. Absent if the cluster has none.
-	Tiebreaker    *Tiebreaker `protobuf:"bytes,1500,opt,name=tiebreaker,proto3" json:"tiebreaker,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Tiebreaker *Tiebreaker `protobuf:"bytes,1500,opt,name=tiebreaker,proto3" json:"tiebreaker,omitempty"`
+	// Level 4. The cluster was made at that level or later, so release 0.3.0 has not moved any of its sources. It never changes.
+	SourcesUnmoved bool `protobuf:"varint,2800,opt,name=sources_unmoved,json=sourcesUnmoved,proto3" json:"sources_unmoved,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -724,6 +726,13 @@ func (x *Settings) GetTiebreaker() *Tiebreaker {
 		return x.Tiebreaker
 	}
 	return nil
+}
+
+func (x *Settings) GetSourcesUnmoved() bool {
+	if x != nil {
+		return x.SourcesUnmoved
+	}
+	return false
 }
 
 // Tiebreaker is a folder outside both sites, in which a replacement of a cell 0 claims its turn (R8).
@@ -1041,7 +1050,7 @@ const file_internal_protocol_site_map_proto_rawDesc = "" +
 	"\x04rack\x18\x06 \x01(\tR\x04rack\x12\x18\n" +
 	"\aleaving\x18\a \x01(\bR\aleaving\x12\x12\n" +
 	"\x04disk\x18\b \x01(\fR\x04disk\x12\x19\n" +
-	"\aclaimed\x18\xdc\v \x01(\bR\aclaimed\"\xde\x03\n" +
+	"\aclaimed\x18\xdc\v \x01(\bR\aclaimed\"\x88\x04\n" +
 	"\bSettings\x12\x1d\n" +
 	"\n" +
 	"chunk_size\x18\x01 \x01(\rR\tchunkSize\x12\x19\n" +
@@ -1057,7 +1066,8 @@ const file_internal_protocol_site_map_proto_rawDesc = "" +
 	"\x10erasures_per_day\x18\xbc\x05 \x01(\rR\x0eerasuresPerDay\x12;\n" +
 	"\n" +
 	"tiebreaker\x18\xdc\v \x01(\v2\x1a.lockvault.site.TiebreakerR\n" +
-	"tiebreaker\"W\n" +
+	"tiebreaker\x12(\n" +
+	"\x0fsources_unmoved\x18\xf0\x15 \x01(\bR\x0esourcesUnmoved\"W\n" +
 	"\n" +
 	"Tiebreaker\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\tR\x06folder\x12\x12\n" +

@@ -248,6 +248,7 @@ func (m *Settings) CloneVT() *Settings {
 	r.FormatLevel = m.FormatLevel
 	r.ErasuresPerDay = m.ErasuresPerDay
 	r.Tiebreaker = m.Tiebreaker.CloneVT()
+	r.SourcesUnmoved = m.SourcesUnmoved
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -928,6 +929,20 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SourcesUnmoved {
+		i--
+		if m.SourcesUnmoved {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xaf
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Tiebreaker != nil {
 		size, err := m.Tiebreaker.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1505,6 +1520,9 @@ func (m *Settings) SizeVT() (n int) {
 	if m.Tiebreaker != nil {
 		l = m.Tiebreaker.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SourcesUnmoved {
+		n += 4
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3218,6 +3236,26 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2800:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourcesUnmoved", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SourcesUnmoved = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5463,6 +5501,26 @@ func (m *Settings) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2800:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourcesUnmoved", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SourcesUnmoved = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -12,8 +12,11 @@ import (
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/policy"
+	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
+
+func madeByAnOldRelease(m *site.Map) { m.Settings.SourcesUnmoved = false }
 
 // clientOfOneCell returns a client that knows of no second cell.
 func clientOfOneCell(s *nodetest.Steered) *client.Client {
@@ -27,7 +30,7 @@ func clientOfOneCell(s *nodetest.Steered) *client.Client {
 }
 
 func TestR17_ABackupIsComparedWithThoseInTheCellThatItsSourceHadBefore(t *testing.T) {
-	nodetest.WithSteered(t, 2, func(t *testing.T, s *nodetest.Steered) {
+	nodetest.WithSteeredMap(t, 2, madeByAnOldRelease, func(t *testing.T, s *nodetest.Steered) {
 		early := clientOfOneCell(s)
 		defer early.Close()
 		moved := 0
