@@ -108,6 +108,9 @@ type BackupOptions struct {
 	// Park keeps the backup at the site that answers, if the other is away. Backup then returns its result with an error
 	// of kind OneSite. The backup is not saved until both sites are back, and is then committed under the same ID.
 	Park bool
+	// Taken dates a backup that comes from another tool's history. It needs an approval, and the admin or the compliance role.
+	// Keep and Lock still count from the commit.
+	Taken time.Time
 	// Reread reads even the files whose size, times and inode have not changed.
 	Reread bool
 	// IgnoreInode is for file systems whose inode numbers change with each mount.
@@ -179,6 +182,11 @@ func (c *Client) Backup(ctx context.Context, input Input, options BackupOptions)
 		Source: options.Source, Keep: options.Keep.API(), Lock: options.Lock.API(), Labels: options.labels(),
 		AllowEmpty: options.AllowEmpty, Reread: options.Reread, BytesPerSecond: options.BytesPerSecond,
 		Once: options.Once, Park: options.Park, Progress: options.Progress, Note: options.Note, FileSaved: options.FileSaved,
+	}
+	if !options.Taken.IsZero() {
+		if err := c.date(ctx, job, options.Taken); err != nil {
+			return nil, err
+		}
 	}
 	input, removeSnapshot, err := input.taken(job, options.TrustSyncs)
 	if err != nil {
@@ -255,6 +263,8 @@ func (o *BackupOptions) check(input Input) error {
 	switch streamed := input.stream != nil || input.command != nil; {
 	case o.Source == "":
 		return vault.Errorf(vault.Invalid, "a backup needs the name of its source")
+	case o.Park && !o.Taken.IsZero():
+		return vault.Errorf(vault.Invalid, "a dated backup cannot be parked")
 	case o.BytesPerSecond < 0:
 		return vault.Errorf(vault.Invalid, "the rate limit is negative")
 	case o.Once && !streamed:

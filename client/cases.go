@@ -52,11 +52,13 @@ type Case struct {
 	RetainedUntil time.Time
 	// Unchecked means that the servers could not search just now, so that RetainedUntil may be out of date.
 	Unchecked bool
-	// Reinstated are the backups of its sources that were reinstated while it was open, or that reopened it.
+	// Reinstated are the backups of its sources that were reinstated while it was open, or that reopened it, as an import does.
 	// Of those that came back from a parted history, it has one.
 	Reinstated []BackupID
 	// NeedsPaths means that it was reopened after its closing had dropped its paths. AddPathsToCase gives them again.
 	NeedsPaths bool
+	// Archives have copies of backups that may hold its paths. It cannot close until they are retired.
+	Archives []string
 
 	links []*api.Link
 }
@@ -123,7 +125,7 @@ func caseOf(c *api.Case, today int64) (*Case, error) {
 	for _, path := range c.Paths {
 		out.Paths = append(out.Paths, string(path))
 	}
-	out.NeedsPaths = c.NeedsPaths
+	out.NeedsPaths, out.Archives = c.NeedsPaths, c.Archives
 	for _, opening := range c.Rivals {
 		if id, none := vault.ID16[BackupID](opening.Reinstated); none == nil {
 			out.Reinstated = append(out.Reinstated, id)

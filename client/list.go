@@ -79,6 +79,10 @@ type Listing struct {
 	Took, DatedEarly time.Duration
 	// SourceSince is when the source first backed up. It is zero if no earlier backup was left when this one was made.
 	SourceSince time.Time
+	// Imported is when it came into this cluster, if it is from an archive or from another tool's history.
+	Imported time.Time
+	// archives are those of its holds that are archives'.
+	archives []*api.Hold
 	// Details is nil unless they were asked for, and the credential may read the backup.
 	Details *Details
 
@@ -130,8 +134,11 @@ func listingOf(b *api.Backup) (*Listing, error) {
 		l.line = &api.Line{Series: l.Series, Filters: l.omits}
 	}
 	for _, h := range b.Holds {
-		l.Holds = append(l.Holds, holdOf(h))
+		if l.Holds = append(l.Holds, holdOf(h)); h.Archive != "" {
+			l.archives = append(l.archives, h)
+		}
 	}
+	l.Imported = dateOf(b.Imported)
 	return l, nil
 }
 

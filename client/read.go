@@ -37,6 +37,12 @@ type ReadOptions struct {
 	// Paths, if any, are the only files and folders to read. They are literal, and
 	// relative to the backup's top or absolute on its source. One that is not there is NotFound.
 	Paths []string
+	// Exclude has patterns of what to leave out, as in a Filter. Delete spares that too.
+	Exclude []string
+	// WithoutCases leaves out the files of open and retained erasure cases likewise. If it cannot be told which those are,
+	// nothing is read. LeftOut, if set, then gets how many files that is, and the cases' references.
+	WithoutCases bool
+	LeftOut      func(files uint64, cases []string)
 	// Critical asks the servers to serve this ahead of other restores. They do so only for the restore role and recovery credentials.
 	Critical bool
 	// BytesPerSecond limits the traffic, if it is not 0.
@@ -73,6 +79,9 @@ func (c *Client) WriteFile(ctx context.Context, w io.Writer, id BackupID, path s
 	defer giveKind(&failure)
 	options.Paths = []string{path}
 	return c.withSelection(ctx, id, options, func(s *snapshot.Snapshot, selection snapshot.Selection) error {
+		if s.Omitted.Has(selection[0], false) {
+			return vault.Errorf(NotFound, "%q is among what is to be left out", path)
+		}
 		out := s.Output(w)
 		return withKind(s.Stream(onlyFiles(s.Entries(selection, false)), func(_ *Entry, content io.Reader) error {
 			_, err := io.Copy(out, content)
@@ -159,12 +168,18 @@ func (c *Client) openBackup(ctx context.Context, id BackupID, options ReadOption
 		Cluster: c.cluster, Codec: c.codec, Cache: c.cache, Critical: options.Critical, BytesPerSecond: options.BytesPerSecond,
 		WasParked: options.wasParked,
 	}, id)
-	if err == nil && s.Manifest.GetObject().GetDeleteMarker() {
-		s.Close()
-		return nil, vault.Errorf(Failed, "backup %s is an S3 delete marker, and holds no object: take an earlier backup of that key", id)
+	if err != nil {
+		return nil, err
 	}
-	if err != nil || options.Opened == nil {
-		return s, err
+	if err = checkNoMarker(s); err == nil {
+		err = c.omit(ctx, s, options)
+	}
+	if err != nil {
+		s.Close()
+		return nil, err
+	}
+	if options.Opened == nil {
+		return s, nil
 	}
 	listing, err := listingOf(s.Backup)
 	if err != nil {
@@ -174,4 +189,11 @@ func (c *Client) openBackup(ctx context.Context, id BackupID, options ReadOption
 	new(suspects).mark(ctx, c, listing, s.Manifest.GetImage())
 	options.Opened(listing)
 	return s, nil
+}
+
+func checkNoMarker(s *snapshot.Snapshot) error {
+	if s.Manifest.GetObject().GetDeleteMarker() {
+		return vault.Errorf(Failed, "backup %s is an S3 delete marker, and holds no object: take an earlier backup of that key", s.ID())
+	}
+	return nil
 }

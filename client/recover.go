@@ -72,6 +72,8 @@ type RecoveredSource struct {
 	Restored    Restored
 	// OpenCases are the open erasure requests that cover some of what was restored, if those could be reached.
 	OpenCases []string
+	// LeftOut counts the files that WithoutCases has left out.
+	LeftOut uint64
 	// CasesUnknown says why they could not be.
 	CasesUnknown error
 }
@@ -98,6 +100,8 @@ type RecoverOptions struct {
 	Journal string
 	// OtherJournals is the folder with those of other recoveries on this machine, and no other files. A source that one of them has brought back is passed over by all.
 	OtherJournals string
+	// WithoutCases is as in ReadOptions. A source for which it cannot be told which files those are is not recovered.
+	WithoutCases bool
 	// Restart forgets all earlier tries.
 	Restart bool
 	// Confirm is as in RestoreOptions, for a step with Delete.
@@ -259,6 +263,8 @@ func (r *recoverer) progressOf(t *task) func(done, total uint64) {
 
 func (r *recoverer) restore(ctx context.Context, c *Client, t *task) (Restored, error) {
 	options := RestoreOptions{ReadOptions: r.readOptions(t), Overwrite: t.step.Overwrite, Delete: t.step.Delete, AnyFolder: r.AnyFolder, NumericOwners: t.step.NumericOwners}
+	options.WithoutCases = r.WithoutCases
+	options.LeftOut = func(files uint64, _ []string) { r.locked(func() { t.LeftOut = files }) }
 	mayBeInUse := t.earlier == recovery.Partly
 	if mayBeInUse && options.Delete {
 		return Restored{}, errPartlyBack
@@ -304,6 +310,8 @@ func (r *recoverer) restore(ctx context.Context, c *Client, t *task) (Restored, 
 	}
 	if err == nil {
 		t.noteDone(r.journal)
+	}
+	if err == nil && !r.WithoutCases {
 		cases, unknown := c.OpenCasesIn(ctx, t.Backup.ID, options.Paths...) // the source is back all the same
 		r.locked(func() { t.OpenCases, t.CasesUnknown = cases, unknown })
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/lockvault/lockvault/internal/client/restore"
+	"github.com/lockvault/lockvault/internal/client/snapshot"
 )
 
 // RestoreOptions adjust Restore. The functions are never called at the same time.
@@ -77,6 +78,10 @@ func (c *Client) Restore(ctx context.Context, id BackupID, dest string, options 
 		return Restored{}, err
 	}
 	defer s.Close()
+	return restoreSnapshot(s, dest, options)
+}
+
+func restoreSnapshot(s *snapshot.Snapshot, dest string, options RestoreOptions) (Restored, error) {
 	if options.Overwrite || options.Delete {
 		if err := checkFolderMarker(s.Manifest.GetObject().GetKey(), dest); err != nil {
 			return Restored{}, err

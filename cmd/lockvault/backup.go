@@ -30,6 +30,7 @@ type backupFlags struct {
 	dryRun, trustPipe    bool
 	snapshot             bool
 	as                   string
+	taken                human.Moment
 	image                imageFlags
 	withheld             *withheldPipe // nil unless standard input is kept from the command
 }
@@ -82,6 +83,7 @@ ended, so neither the backup nor its command may read one without --trust-pipe.`
 	// when the source has those. See journal/snapshots.md.
 	flags.BoolVar(&f.snapshot, "snapshot", false, "take a snapshot of PATH's file system, save it as PATH, and remove it")
 	flags.StringVar(&f.as, "as", "", "save a snapshot that you have taken as if it were this `PATH`")
+	flags.Var(&f.taken, "taken", "date a backup that comes from another tool's history; it needs an approval")
 	f.image.addTo(command)
 	flags.StringArrayVar(&f.labels, "label", nil, "note `NAME=VALUE` with the backup; may be repeated")
 	flags.StringArrayVar(&f.Exclude, "exclude", nil, "leave out what matches `PATTERN`; may be repeated")
@@ -131,6 +133,7 @@ func (f *backupFlags) checkArgs(command *cobra.Command, args []string) error {
 		}
 		f.Labels[name] = value
 	}
+	f.Taken = f.taken.First
 	streamed, dash := command.Flags().Changed("stdin-name"), command.ArgsLenAtDash()
 	isImage, imageErr := f.image.check(command, args)
 	switch {

@@ -260,13 +260,16 @@ func (a *app) showCase(ctx context.Context, c *client.Client, of *client.Case) e
 		OtherNames []string      `json:"other_names"`
 		NotTheirs  []string      `json:"not_theirs"`
 		Backups    []findingJSON `json:"backups"`
-	}{caseAsJSON(of), shownPaths(of.Paths), shownPaths(of.OtherNames), shownPaths(of.NotTheirs), []findingJSON{}}
+		Archives   []string      `json:"archives"`
+	}{caseAsJSON(of), shownPaths(of.Paths), shownPaths(of.OtherNames), shownPaths(of.NotTheirs), []findingJSON{}, []string{}}
 	var rows [][]string
 	for _, f := range found {
+		out.Archives = slices.Compact(slices.Sorted(slices.Values(append(out.Archives, f.Backup.Archives()...))))
 		why := strings.TrimSpace(f.Protected + " " + f.Unreadable)
 		out.Backups = append(out.Backups, findingJSON{listingAsJSON(f.Backup), findingStatus(f), why, shownPaths(f.Lookalikes)})
 		rows = append(rows, []string{f.Backup.ID.String(), human.Time(f.Backup.Created), findingStatus(f), human.Time(f.Backup.LockedUntil), f.Backup.Source})
 	}
+	out.Archives = orEmpty(out.Archives)
 	return a.print(out, func(w io.Writer) {
 		out.describe(w)
 		if !of.Closed.IsZero() || of.NeedsPaths {
@@ -278,6 +281,9 @@ func (a *app) showCase(ctx context.Context, c *client.Client, of *client.Case) e
 			return
 		}
 		human.Table(w, []string{"ID", "CREATED", "STATUS", "LOCKED UNTIL", "SOURCE"}, rows)
+		for _, name := range out.Archives {
+			human.Printf(w, "Archive %s has copies of some. Destroy it, and run \"lockvault archive retire %s\".\n", human.Name(name), human.Name(name))
+		}
 		if of.RetainedUntil.IsZero() && allLocked(found) {
 			human.Printf(w, "Parked backups are not listed here: see \"lockvault list --parked\".\n")
 		}
@@ -337,6 +343,9 @@ func noteInCase(ctx context.Context, c *client.Client, reference string, id clie
 // noteCases says which open cases a restore bears on, and returns them, or nil if it could not tell. It never stops the restore.
 // That it could not tell is said only once the backup opens, since a restore that fails before then has its own error.
 func (a *app) noteCases(ctx context.Context, c *client.Client, id client.BackupID, options *client.ReadOptions, paths ...string) []string {
+	if options.WithoutCases {
+		return []string{}
+	}
 	references, err := c.OpenCasesIn(ctx, id, paths...)
 	if err != nil {
 		if opened := options.Opened; !errors.Is(err, client.NotFound) && !errors.Is(err, client.Denied) {

@@ -36,6 +36,7 @@ func (a *app) commands() []commandGroup {
 			a.receiptCommand(),
 			a.verifyReceiptCommand(),
 			a.policyCommand(),
+			a.archiveCommand(),
 			a.approvalCommand(),
 			a.auditCommand(),
 		}},

@@ -36,6 +36,8 @@ type listingJSON struct {
 	// These are null for a backup that was compared with no earlier one.
 	NewBytes     *uint64 `json:"new_bytes"`
 	ChangedFiles *uint64 `json:"changed_files"`
+	// Imported appears only for a backup from an archive or from another tool's history.
+	Imported time.Time `json:"imported,omitzero"`
 	// These appear only for a backup that is or was parked.
 	Unparked      time.Time `json:"unparked,omitzero"`
 	AwaitsOfficer bool      `json:"awaits_officer,omitempty"`
@@ -85,7 +87,7 @@ func listingAsJSON(l *client.Listing) *listingJSON {
 		ID: l.ID, Source: l.Source, Suspect: l.Suspect, MayBeSuspect: l.MayBeSuspect, State: stateOf(l), LogicalBytes: l.LogicalBytes,
 		LockedUntil: dateOrNull(l.LockedUntil), KeepUntil: dateOrNull(l.KeepUntil), Created: human.Exact{Time: l.Created},
 		Files: l.Files, Incomplete: l.Incomplete, Damaged: l.Damaged, Shrunk: l.ShrunkFrom > 0, Holds: []holdJSON{}, listing: l,
-		Unparked: l.Unparked, AwaitsOfficer: l.AwaitsOfficer, Clashes: l.Clashes, Job: l.Job, Doubtful: l.Doubtful,
+		Imported: l.Imported, Unparked: l.Unparked, AwaitsOfficer: l.AwaitsOfficer, Clashes: l.Clashes, Job: l.Job, Doubtful: l.Doubtful,
 	}
 	if l.Churn != nil {
 		out.Unusual, out.NewBytes, out.ChangedFiles = l.Unusual, &l.Churn.NewBytes, &l.Churn.ChangedFiles

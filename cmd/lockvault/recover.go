@@ -51,6 +51,7 @@ A source that has several jobs needs a step for each. --job is for the steps tha
 	flags.StringArrayVar(&options.Only, "only", nil, "run only the part of the source with this `NAME`; may be repeated")
 	flags.StringVar(&at, "at", "", "take the newest backups up to this `TIME`, whatever the plan says")
 	jobFlag(command, &job)
+	withoutCasesFlag(command, &options.WithoutCases)
 	// Gains a recovery to before an attack, whenever it reached each source. Off, since it passes over newer backups. Turn it on after
 	// ransomware. See journal/ransomware.md.
 	lastNormal := flags.Bool("last-normal", false, "take each source's last backup before any unusual one")
@@ -146,6 +147,9 @@ func (a *app) recover(ctx context.Context, c *client.Client, plan *client.Recove
 	a.notePassedOver(result)
 	for _, s := range result.Sources {
 		a.noteOpenCases(human.Name(s.Source), s.OpenCases)
+		if s.LeftOut > 0 {
+			a.note("left out %s of %s, which erasure requests cover", human.Count(s.LeftOut, "file"), human.Name(s.Source))
+		}
 		if s.CasesUnknown != nil {
 			a.note("could not check %s against the open erasure requests: %v", human.Name(s.Source), s.CasesUnknown)
 		}

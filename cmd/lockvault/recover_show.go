@@ -130,12 +130,13 @@ type recoveredJSON struct {
 	Backup   *listingJSON         `json:"backup"`
 	Bytes    uint64               `json:"logical_bytes"`
 	Seconds  float64              `json:"seconds"`
+	LeftOut  uint64               `json:"left_out_for_cases"`
 }
 
 func recoveryAsJSON(r *client.Recovery) *recoveryJSON {
 	out := &recoveryJSON{Seconds: r.Took.Seconds(), DueSeconds: r.DueTook.Seconds(), DeadlineSeconds: r.Deadline.Seconds()}
 	for _, s := range r.Sources {
-		one := recoveredJSON{s.Source, human.Name(s.Dest), s.Critical, s.State, s.Earlier, "", listingAsJSON(s.Backup), s.Done, s.Took.Seconds()}
+		one := recoveredJSON{s.Source, human.Name(s.Dest), s.Critical, s.State, s.Earlier, "", listingAsJSON(s.Backup), s.Done, s.Took.Seconds(), s.LeftOut}
 		if s.Err != nil {
 			one.Error = s.Err.Error()
 		}

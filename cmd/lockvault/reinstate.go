@@ -34,7 +34,7 @@ It reopens each erasure case of the backup's source that has closed since the re
 		if err != nil {
 			return err
 		}
-		cases := a.casesAwaiting(command.Context(), c, id)
+		cases := a.casesAwaiting(command.Context(), c, func(told client.BackupID) bool { return told == id })
 		a.printDone(map[string]any{"id": id.String(), "open_cases": cases}, func(w io.Writer) {
 			human.Printf(w, "Backup %s is back at both sites. Run \"lockvault check\": cleanup may have taken chunks at one.\n", id)
 			for _, reference := range cases {
@@ -46,15 +46,15 @@ It reopens each erasure case of the backup's source that has closed since the re
 	return command
 }
 
-// casesAwaiting returns the references of the open cases that have been told of a reinstated backup, or nil if it cannot tell.
-func (a *app) casesAwaiting(ctx context.Context, c *client.Client, id client.BackupID) []string {
+// casesAwaiting returns the references of the open cases that have been told of a reinstated or imported backup, or nil if it cannot tell.
+func (a *app) casesAwaiting(ctx context.Context, c *client.Client, isOurs func(client.BackupID) bool) []string {
 	references := []string{}
 	for one, err := range c.Cases(ctx) {
 		if err != nil {
 			a.note(`could not list the cases that this has reopened, so run "lockvault case list": %v`, err)
 			return nil
 		}
-		if one.Closed.IsZero() && slices.Contains(one.Reinstated, id) {
+		if one.Closed.IsZero() && slices.ContainsFunc(one.Reinstated, isOurs) {
 			references = append(references, one.Reference)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/spf13/cobra"
@@ -32,8 +33,8 @@ one file is written straight to it.`,
   lockvault restore latest /srv/share --source files-1 --at '2027-01-04 18:00' --delete --dry-run
   lockvault restore 3fa9 --tar | ssh spare "tar -xpf - --acls --xattrs --xattrs-include='*' -C /srv"`,
 		Args: func(command *cobra.Command, args []string) error {
-			if slices.Contains(options.Paths, "") { // an unset variable, most likely
-				return errors.New(`--path is empty: leave it out to restore everything`)
+			if err := checkChoiceOfFiles(options); err != nil {
+				return err
 			}
 			if !asTar {
 				return cobra.ExactArgs(2)(command, args)
@@ -47,19 +48,14 @@ one file is written straight to it.`,
 	source := sourceFlag(command)
 	a.readFlags(command, &options.ReadOptions)
 	flags := command.Flags()
-	flags.StringArrayVar(&options.Paths, "path", nil, "restore only this file or folder, a literal `PATH` in the backup or on its source; may be repeated")
-	// Gains a restore in place, which writes only what differs (an equal tree of 15,036 files takes 0.7 s of CPU: docs/figures.md). Off,
-	// since it replaces the user's files. Turn it on when the backup's versions are wanted in their place. See journal/outage-day.md.
-	flags.BoolVar(&options.Overwrite, "overwrite", false, "replace what is in the way in a DEST that is not empty")
+	restoreFlags(command, &options)
+	withoutCasesFlag(command, &options.WithoutCases)
 	// Gains a folder exactly as it was backed up (not measured). Off, since it deletes all that is newer. Turn it on when rolling back, after
 	// a dry run. See journal/outage-day.md.
 	flags.BoolVar(&options.Delete, "delete", false, "overwrite, and then delete what did not exist when the backup was made")
 	// Gains a list of what a restore would change (not measured). Off, since it restores nothing. Turn it on when a restore is about to
 	// overwrite or delete. See journal/outage-day.md.
 	flags.BoolVar(&options.DryRun, "dry-run", false, "list what would change, and change nothing")
-	// Gains owners that do not depend on this machine's names (not measured). Off, since another machine numbers its users differently. Turn
-	// it on when the files go back to a system with the saved numbers. See journal/outage-day.md.
-	flags.BoolVar(&options.NumericOwners, "numeric-owner", false, "set owners and groups by their saved numbers, not by name")
 	yes := yesFlag(command)
 	// Gains a restore that needs no folder (not measured). Off, since what it has written cannot be taken back at an erasure. Turn it on when
 	// another program takes the files. See journal/bugs/X2-frozen-restore.md.
@@ -82,6 +78,8 @@ one file is written straight to it.`,
 			return a.restoreTar(command.Context(), c, id, options.ReadOptions)
 		case args[1] == "":
 			return vault.Errorf(vault.Invalid, "DEST is empty: name a folder")
+		case client.IsDisk(args[1]) && (options.WithoutCases || len(options.Exclude) > 0):
+			return vault.Errorf(vault.Invalid, "nothing can be left out of an image that is written to a disk")
 		case client.IsDisk(args[1]):
 			return a.restoreImage(command.Context(), c, id, args[1], options)
 		case options.DryRun:
@@ -98,11 +96,49 @@ one file is written straight to it.`,
 	return command
 }
 
+// restoreFlags are those that a restore from an archive has too.
+func restoreFlags(command *cobra.Command, options *client.RestoreOptions) {
+	flags := command.Flags()
+	flags.StringArrayVar(&options.Paths, "path", nil, "restore only this file or folder, a literal `PATH` in the backup or on its source; may be repeated")
+	// Gains a restore in place, which writes only what differs (an equal tree of 15,036 files takes 0.7 s of CPU: docs/figures.md). Off,
+	// since it replaces the user's files. Turn it on when the backup's versions are wanted in their place. See journal/outage-day.md.
+	flags.BoolVar(&options.Overwrite, "overwrite", false, "replace what is in the way in a DEST that is not empty")
+	flags.StringArrayVar(&options.Exclude, "exclude", nil, "leave out what matches `PATTERN`, as the flag of backup does; may be repeated")
+	// Gains owners that do not depend on this machine's names (not measured). Off, since another machine numbers its users differently. Turn
+	// it on when the files go back to a system with the saved numbers. See journal/outage-day.md.
+	flags.BoolVar(&options.NumericOwners, "numeric-owner", false, "set owners and groups by their saved numbers, not by name")
+}
+
+func withoutCasesFlag(command *cobra.Command, without *bool) {
+	// Gains a recovery that undoes no erasure. Off, since a restore gives every byte unless it is told otherwise, and a court may want
+	// those files. Turn it on whenever the files go back into use. See journal/archives.md.
+	command.Flags().BoolVar(without, "without-cases", false, "leave out the files of open and retained erasure cases")
+}
+
+// checkChoiceOfFiles refuses what is most likely an unset variable.
+func checkChoiceOfFiles(options client.RestoreOptions) error {
+	if slices.Contains(options.Paths, "") {
+		return errors.New(`--path is empty: leave it out to restore everything`)
+	}
+	if slices.Contains(options.Exclude, "") {
+		return errors.New(`--exclude is empty: leave it out to restore everything`)
+	}
+	return nil
+}
+
+func (a *app) noteLeftOut(files uint64, cases []string) {
+	if len(cases) > 0 {
+		a.note("leaving out %s, which these erasure requests cover: %s", human.Count(files, "file"), strings.Join(shownPaths(cases), ", "))
+	} else {
+		a.note("leaving out 0 files: no erasure request covers any")
+	}
+}
+
 func (a *app) readFlags(command *cobra.Command, options *client.ReadOptions) {
 	// Gains a restore that goes first (in a storm of 200, ten such took 0.26 s and all 1.68 s: docs/figures.md). Off, since it holds up all
 	// other restores. Turn it on when a few machines must be back before the rest. See journal/restore-storm.md.
 	command.Flags().BoolVar(&options.Critical, "critical", false, "go ahead of other restores, if the credential has the restore role or is for recovery")
-	options.Opened = a.noteIncomplete
+	options.Opened, options.LeftOut = a.noteIncomplete, a.noteLeftOut
 	command.PreRun = func(*cobra.Command, []string) {
 		if !options.Critical {
 			return
@@ -134,7 +170,17 @@ func (a *app) noteIncomplete(l *client.Listing) {
 }
 
 func (a *app) restore(ctx context.Context, c *client.Client, id client.BackupID, dest string, options client.RestoreOptions) error {
-	incomplete := false
+	return a.showRestore(dest, options, func(options client.RestoreOptions) (client.BackupID, client.Restored, []string, error) {
+		cases := a.noteCases(ctx, c, id, &options.ReadOptions, options.Paths...)
+		result, err := c.Restore(ctx, id, dest, options)
+		return id, result, cases, err
+	})
+}
+
+// showRestore runs a restore, which also returns the open cases that it bears on, and says what came of it.
+func (a *app) showRestore(dest string, options client.RestoreOptions, run func(client.RestoreOptions) (client.BackupID, client.Restored, []string, error)) error {
+	incomplete, leftOut := false, uint64(0)
+	options.LeftOut = func(files uint64, cases []string) { leftOut = files; a.noteLeftOut(files, cases) }
 	options.Opened = func(l *client.Listing) { incomplete = l.Incomplete; a.noteIncomplete(l) }
 	// The bar starts late, since it would draw over a question.
 	bar := sync.OnceValue(func() *human.Progress { return human.NewProgress(a.stderr, "Restoring") })
@@ -148,8 +194,7 @@ func (a *app) restore(ctx context.Context, c *client.Client, id client.BackupID,
 			spared = client.Shortfall{Count: spared.Count + 1, Path: path}
 		}
 	}
-	cases := a.noteCases(ctx, c, id, &options.ReadOptions, options.Paths...)
-	result, err := c.Restore(ctx, id, dest, options)
+	id, result, cases, err := run(options)
 	if bar().Stop(); err != nil && result.Missed == 0 {
 		return err
 	}
@@ -174,7 +219,7 @@ func (a *app) restore(ctx context.Context, c *client.Client, id client.BackupID,
 		"id": id, "files": result.Files, "logical_bytes": result.Bytes, "reused_bytes": result.ReusedBytes,
 		"owners_not_set": result.Owners.Count, "attributes_not_set": result.Attributes.Count, "torn_files": result.Torn,
 		"incomplete": incomplete, "deleted": result.Deleted, "spared": spared.Count,
-		"owners_renumbered": result.Renumbered.Count, "owners_unknown": result.Strangers.Count, "open_cases": cases,
+		"owners_renumbered": result.Renumbered.Count, "owners_unknown": result.Strangers.Count, "open_cases": cases, "left_out_for_cases": leftOut,
 	}, func(w io.Writer) {
 		human.Printf(w, "Restored %s, %s, to %s\n", human.Count(result.Files, "file"), human.Bytes(result.Bytes), human.Name(dest))
 		if result.ReusedBytes > 0 || options.Delete {

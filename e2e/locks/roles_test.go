@@ -38,6 +38,8 @@ var whoMayCall = map[string]string{
 	"backup.find": "src", "backup.cases": "sr", "case.closings": "s", "source.hold": "c", "source.holds": "cua",
 	"buckets.change": "s", "buckets.read": "s", "objects.change": "s", "objects.find": "sr", "objects.finish": "s", "objects.list": "sr",
 	"approval.erasures": "c", "approval.grant": "c", "approval.list": "cua",
+	"archive.write": "rca", "archive.hold": "rca", "archive.list": "rcua",
+	"archive.import": "ca", "archive.adopt": "ca", "archive.retire": "ca", "archive.release": "ca", "backup.date": "ca",
 	"s3keys.change": "a", "s3keys.list": "ua",
 	"job.change": "a", "job.list": "ua", "agent.checkIn": "s", "agent.list": "rua",
 	"policy.change": "a", "policy.preview": "cua", "quota.list": "srcua", "quota.set": "a", "quota.usage": "sua",

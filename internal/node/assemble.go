@@ -16,6 +16,7 @@ import (
 	"github.com/lockvault/lockvault/internal/log/requests"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/node/approvals"
+	"github.com/lockvault/lockvault/internal/node/archives"
 	"github.com/lockvault/lockvault/internal/node/buckets"
 	"github.com/lockvault/lockvault/internal/node/cases"
 	"github.com/lockvault/lockvault/internal/node/check"
@@ -428,7 +429,11 @@ func (n *node) openGateway() error {
 	})
 	door, err := gateway.New(gateway.Config{
 		Objects: n.objects,
-		Peers:   n.gated, Server: twinChecked{n}, Log: n.cell, Logger: n.logger,
+		Imports: archives.New(archives.Config{
+			Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Store: n.records, Twin: n.twin, Guard: n.guard,
+			Credential: n.config.Credential, Trust: n.config.Trust, Compared: n.rebuild.Compared, Local: n.server.Local, Retagged: n.objects.Retagged,
+		}),
+		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Logger: n.logger,
 		Twin: n.twin, Keys: n.keys, Packs: n.packs, Claims: claims, Quotas: quotas, Index: n.index, MapVersion: n.settings.ClientsNeed,
 		DedupSecret: n.config.DedupSecret, GrantSecret: n.config.Derive(grantSigning), Clock: &n.clock, Cleanup: n.cleaner,
 		ClaimsAlone: claims.Alone(), MarkAlone: n.rebuild.MarkAlone,

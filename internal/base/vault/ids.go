@@ -61,6 +61,20 @@ func (id BackupID) AskedAt() int64 { return int64(binary.BigEndian.Uint64(id[:])
 // Home returns the site that orders the backup's changes.
 func (id BackupID) Home() Site { return Site(id[7] & 1) }
 
+// StampBytes is how many of an ID's first bytes hold its cell, its time and its home.
+const StampBytes = 8
+
+// originBits are those of an ID's random bytes that it keeps in every cluster.
+const originBits = 1<<48 - 1
+
+// Again returns an ID for a backup that is imported with this one as its origin. Each try has its own, and all print alike at first.
+func (id BackupID) Again(cell CellID, home Site, try uint16) BackupID {
+	return NewBackupID(cell, home, id.AskedAt(), uint64(try)<<48|binary.BigEndian.Uint64(id[StampBytes:])&originBits)
+}
+
+// SameOrigin reports whether either ID may have come from the other, or both from a third, by Again.
+func (id BackupID) SameOrigin(other BackupID) bool { return id.Again(0, 0, 0) == other.Again(0, 0, 0) }
+
 // String prints the bytes in reverse, so that a short prefix is unique.
 func (id BackupID) String() string {
 	slices.Reverse(id[:])

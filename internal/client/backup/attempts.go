@@ -54,7 +54,7 @@ var remedies = []remedy{
 
 func attemptAll(ctx context.Context, job *Job, start *outset) (*Result, error) {
 	how := tactics{noted: map[Note]bool{}, outset: start}
-	how.small = job.repeatable() && job.Image == nil && job.BytesPerSecond == 0 && !job.Cluster.IsLarge(job.Source)
+	how.small = job.repeatable() && job.Image == nil && job.Past == nil && job.BytesPerSecond == 0 && !job.Cluster.IsLarge(job.Source)
 	var sentBytes, retries uint64
 	for left := slices.Clone(remedies); ; {
 		r := &run{Job: job, tactics: how}

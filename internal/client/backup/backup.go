@@ -65,6 +65,9 @@ type Job struct {
 	Once bool
 	// Object is set if the stream is one.
 	Object *Object
+	// Past is set if the backup was not made here and now. Copy then takes the place of Tree and Stream, if it comes from an archive.
+	Past *api.Past
+	Copy *Copy
 	// Park lets the site that answers keep the backup alone, if the other is away. The Result's listing then says so.
 	Park bool
 
@@ -121,6 +124,9 @@ func Run(ctx context.Context, job *Job) (*Result, error) {
 		if err := job.Cluster.CheckSite(ctx, result.ID.Home(), result.ID.Cell()); err != nil {
 			return nil, fmt.Errorf("no backup was made, so back up again: %w", err)
 		}
+		return result, nil
+	}
+	if job.Past != nil { // it is not its source's newest
 		return result, nil
 	}
 	if !result.AlreadySaved || !job.Cluster.SavedSince(job.Source, result.ID.Cell(), result.Listing.GetCreated()) {
@@ -292,6 +298,8 @@ func (r *run) send(manifest *api.Manifest) (root []byte, err error) {
 	p := r.newPipeline(0)
 	if r.Tree != nil {
 		r.check(source.Walk(r.ctx, r.Tree, p.visit))
+	} else if r.Copy != nil {
+		r.check(p.copy())
 	} else if r.Image != nil {
 		r.check(p.image(manifest))
 	} else if r.Object != nil && len(r.Object.Stretches) > 0 {

@@ -95,6 +95,9 @@ func (c *Counts) Count(in source.Tree, n *source.Node) Note {
 
 // record adds a finished node to the tree, if there is anything to save of it.
 func (r *run) record(n *source.Node) error {
+	if r.Copy != nil {
+		return r.recordCopied(n)
+	}
 	if _, busy := slices.BinarySearch(r.Busy, n.Inode); busy && n.Kind == tree.File {
 		n.Busy, n.Torn = true, true
 	}

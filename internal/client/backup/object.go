@@ -44,16 +44,19 @@ type Stretch struct {
 
 // repeatable reports whether the job can read its input a second time.
 func (j *Job) repeatable() bool {
-	return j.Tree != nil || j.Image != nil || j.Object != nil && j.Object.InMemory && !j.Object.Conditional
+	return j.Tree != nil || j.Copy != nil || j.Image != nil || j.Object != nil && j.Object.InMemory && !j.Object.Conditional
 }
 
 // independent reports whether the backup stands for no earlier one, and so has no use for a parent.
-func (j *Job) independent() bool { return j.Once || j.Object != nil }
+func (j *Job) independent() bool { return j.Once || j.Object != nil || j.Past != nil }
 
 // cell returns the one that is to hold the backup.
 func (j *Job) cell(ctx context.Context, m *site.Map) (vault.CellID, error) {
 	if j.Object != nil {
 		return j.Object.Cell, nil
+	}
+	if j.Copy != nil && j.Copy.Cell != nil {
+		return *j.Copy.Cell, nil
 	}
 	return j.Cluster.CellOf(ctx, m, j.Source)
 }

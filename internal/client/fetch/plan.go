@@ -66,6 +66,9 @@ type copied struct {
 
 // NewPlan returns a plan with no steps, which keeps at most so many bytes for later ones.
 func (r *Reader) NewPlan(mostEarly int64) *Plan {
+	if r.Shelf != nil { // it has no packs to read once
+		mostEarly = 0
+	}
 	return &Plan{reader: r, uses: map[vault.PackID][]use{}, mostEarly: mostEarly}
 }
 

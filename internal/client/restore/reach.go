@@ -34,6 +34,8 @@ type reach struct {
 	// followed holds the links that the backup saved as what they led to. A redaction may have removed the named path behind one.
 	followed map[string]bool
 	partial  bool
+	// omitted is what this restore leaves out.
+	omitted *snapshot.Omission
 }
 
 func newReach(manifest *api.Manifest) *reach {
@@ -79,6 +81,9 @@ func (r *reach) setTop(top *tree.Entry) {
 
 // spares reports whether the backup may lack a path for another reason than that it did not exist.
 func (r *reach) spares(path string, isFolder bool) bool {
+	if r.omitted.Has(path, false) || r.omitted.Has(path, true) { // the backup's may be of the other kind
+		return true
+	}
 	if !r.recorded && r.origin.Named != nil && !r.held.Contains(path) {
 		return true
 	}

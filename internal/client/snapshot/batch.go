@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"bytes"
 	"context"
 	"iter"
 	"sync/atomic"
@@ -207,6 +208,10 @@ func (b *Batch[T]) Done() {
 
 // Matches reports whether plain is the chunk that p points to.
 func (s *Snapshot) Matches(p *vault.Pointer, plain []byte) bool {
+	if s.chunks.Shelf != nil { // without the cluster's secret, only the chunk itself can tell
+		stored, err := s.Chunk(s.ctx, nil, p)
+		return err == nil && bytes.Equal(stored, plain)
+	}
 	return s.chunks.Codec.Key(plain) == p.Key
 }
 

@@ -121,7 +121,7 @@ func (s Selection) Contains(name string) bool {
 
 // Size returns the sum of the selected files' sizes, or 0 if only a walk could tell.
 func (s *Snapshot) Size(selection Selection) uint64 {
-	if selection.Contains("") {
+	if selection.Contains("") && s.Omitted == nil {
 		return s.Backup.LogicalBytes
 	}
 	return 0
@@ -167,6 +167,12 @@ var ErrGap = errors.New("part of the list of files is lost")
 func (s *Snapshot) Entries(selection Selection, ancestors bool) iter.Seq2[*tree.Entry, error] {
 	return func(yield func(*tree.Entry, error) bool) {
 		reader := s.reader()
+		if s.Omitted != nil {
+			selection = s.kept(reader, selection)
+		}
+		if s.Omitted != nil && len(selection) == 0 && ancestors {
+			s.scan(reader, "", false, yield)
+		}
 		for i, top := range selection {
 			for end := 0; ancestors && end < len(top); end++ {
 				isNew := (end == 0 || top[end] == '/') && (i == 0 || !tree.Within(selection[i-1], top[:end]))
@@ -211,7 +217,11 @@ func (s *Snapshot) scan(reader *tree.Reader, top string, deep bool, yield func(*
 			yield(nil, err)
 			return false
 		}
-		if !yield(withoutACLCopies(e), nil) {
+		omitted := s.Omitted.Has(e.Path, e.Kind == tree.Dir)
+		if omitted && e.Kind == tree.Dir {
+			_ = reader.SkipTo(tree.After(e.Path)) // Next repeats its error
+		}
+		if !omitted && !yield(withoutACLCopies(e), nil) {
 			return false
 		}
 		if last, salvaged = e, false; e.Path == top && (!deep || e.Kind != tree.Dir) {

@@ -32,6 +32,9 @@ const (
 	shortestRenewal  = 10 * time.Millisecond
 )
 
+// Reading is how long the reading of an open backup waits for the cluster.
+var Reading = remote.RetryPolicy{Patience: patience, NoEffect: true, WhileOffline: remote.MostPatience}
+
 // Config is what reading a backup needs.
 type Config struct {
 	Cluster *remote.Cluster
@@ -51,6 +54,8 @@ type Config struct {
 type Snapshot struct {
 	Backup   *api.Backup
 	Manifest *api.Manifest
+	// Omitted is what Entries leaves out.
+	Omitted *Omission
 
 	ctx     context.Context // ends with the reason why reading must stop
 	callers context.Context // what ctx derives from
@@ -108,9 +113,9 @@ func Open(ctx context.Context, config Config, id vault.BackupID) (*Snapshot, err
 	if s.parked = s.Backup.Parked; s.Backup.Unconfirmed {
 		route = route.At(opened)
 	}
-	reading := remote.RetryPolicy{Patience: patience, NoEffect: true}
-	if !config.Serving { // whoever is served is waiting, and can ask again
-		reading.WhileOffline = remote.MostPatience
+	reading := Reading
+	if config.Serving { // whoever is served is waiting, and can ask again
+		reading.WhileOffline = 0
 	}
 	s.chunks.Route, s.chunks.Enter = route.With(reading), s.enter
 	s.chunks.Throttle = fetch.NewThrottle(config.BytesPerSecond)
@@ -188,6 +193,9 @@ func (s *Snapshot) keep(every time.Duration) {
 // Confirm checks, linearizably, that the backup is still there, and renews the
 // lease. If that cannot be done, the snapshot stops for good.
 func (s *Snapshot) Confirm() error {
+	if s.chunks.Shelf != nil {
+		return context.Cause(s.ctx)
+	}
 	began := time.Now()
 	err := s.renew()
 	for errors.Is(err, errLate) && s.ctx.Err() == nil && time.Since(began) < latePatience {

@@ -176,7 +176,7 @@ func (r *contentReader) Read(into []byte) (int, error) {
 
 // SkipHole passes over the hole that comes next, if any, in whole units. It returns how many bytes that was.
 func (r *contentReader) SkipHole(unit int64) (length int64) {
-	if len(r.part.Extents) > 0 && r.part.Extents[0].IsHole() {
+	if r.advance(0); len(r.part.Extents) > 0 && r.part.Extents[0].IsHole() {
 		_, length = r.advance((r.part.Extents[0].Length - r.read) / unit * unit)
 	}
 	return length

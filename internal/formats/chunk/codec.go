@@ -116,10 +116,22 @@ func encrypt(dst []byte, key *vault.ChunkKey, format byte, body []byte) []byte {
 // Open decrypts and decompresses a chunk, checks that it hashes to key, and
 // appends it to dst. It leaves sealed as it is. Its errors are vault.Damaged.
 func (c *Codec) Open(dst []byte, key *vault.ChunkKey, sealed []byte) ([]byte, error) {
+	start := len(dst)
+	dst, err := Unseal(dst, key, sealed)
+	if err != nil {
+		return nil, err
+	}
+	if got := c.Key(dst[start:]); !hmac.Equal(got[:], key[:]) {
+		return nil, vault.Errorf(vault.Damaged, "open chunk: its bytes do not hash to its key")
+	}
+	return dst, nil
+}
+
+// Unseal is Open without the cluster's secret, and so without the hash. The sealed bytes must have been verified otherwise.
+func Unseal(dst []byte, key *vault.ChunkKey, sealed []byte) ([]byte, error) {
 	if len(sealed) < Overhead || len(sealed) > MaxSealedSize {
 		return nil, vault.Errorf(vault.Damaged, "open chunk: %d bytes is not the size of a sealed chunk", len(sealed))
 	}
-	start := len(dst)
 	var err error
 	switch sealed[0] {
 	case formatRaw:
@@ -135,9 +147,6 @@ func (c *Codec) Open(dst []byte, key *vault.ChunkKey, sealed []byte) ([]byte, er
 	}
 	if err != nil {
 		return nil, vault.Errorf(vault.Damaged, "open chunk: %v", err)
-	}
-	if got := c.Key(dst[start:]); !hmac.Equal(got[:], key[:]) {
-		return nil, vault.Errorf(vault.Damaged, "open chunk: its bytes do not hash to its key")
 	}
 	return dst, nil
 }

@@ -97,7 +97,7 @@ type slot struct {
 }
 
 func readings(backups []Backup) (all []reading) {
-	anyUnparked := slices.ContainsFunc(backups, func(b Backup) bool { return !b.Unparked.IsZero() })
+	anyUnparked := slices.ContainsFunc(backups, func(b Backup) bool { return !b.Unparked.IsZero() || !b.Imported.IsZero() })
 	anyDated := slices.ContainsFunc(backups, func(b Backup) bool { return b.NamedDay != 0 })
 	for _, eras := range divisions(backups) {
 		all = append(all, reading{eras: eras})
@@ -121,6 +121,9 @@ func (b Backup) committed() time.Time {
 
 // overtook reports whether b was committed before an older backup, and has no more flaws than that.
 func (b Backup) overtook(older Backup) bool {
+	if !older.Imported.IsZero() {
+		return !b.Imported.IsZero() && b.Imported.Before(older.Imported) && b.flaws() <= older.flaws()
+	}
 	return !older.Unparked.IsZero() && b.committed().Before(older.Unparked) && b.flaws() <= older.flaws()
 }
 

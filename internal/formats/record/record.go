@@ -51,6 +51,8 @@ const (
 	JobRemoval Kind = 101
 	// JobInput has a job's name, the byte 0 and a file that it no longer saves as its key, and that file's command or disk as its value.
 	JobInput Kind = 140
+	// Archive has an archive's name as its key, and an api.Archive as its value. It is never removed.
+	Archive Kind = 160
 	// Officer has a name that has had the compliance role as its key, and the byte 1 as its value. It is never removed.
 	Officer Kind = 60
 )

@@ -5,7 +5,7 @@ import (
 	"github.com/lockvault/lockvault/internal/log/packdir"
 )
 
-// There are six ways for a client's data to become a backup, and the home's log judges all of them here.
+// There are eight ways for a client's data to become a backup, and the home's log judges all of them here.
 // A guard applies to every way, unless its row says why it need not. So a new way gets every guard, and a new guard
 // covers every way, until someone has written down a reason.
 
@@ -20,6 +20,9 @@ const (
 	byRedaction
 	// byRepeat is a repeat of a stream that is saved once, which an earlier backup answers for.
 	byRepeat
+	// byImport brings a backup from an archive, and byDating one from another tool's history (R31).
+	byImport
+	byDating
 	waysIn
 )
 
@@ -85,6 +88,7 @@ const (
 	takesAPlace      = "the copy takes the place of its original, which was judged"
 	neverParked      = "the gateway parks no object"
 	addsNoBackup     = "it adds no backup"
+	isNew            = "it has no origin, and its ID is new"
 )
 
 var notForObjects = map[wayIn]string{
@@ -95,6 +99,10 @@ var notForObjects = map[wayIn]string{
 var guards = []guard{
 	{"emptiness", (*machine).checkNotEmptied, needsNothing, map[wayIn]string{
 		byUnparking: judgedWhenParked, byRedaction: "an officer may take every file out", byRepeat: addsNoBackup,
+		byImport: "the cluster that made it held it against the backups of its own time",
+	}},
+	{"origin", (*machine).checkOrigin, needsNothing, map[wayIn]string{
+		byUpload: isNew, byGroup: isNew, byParking: isNew, byUnparking: isNew, byRedaction: takesAPlace, byRepeat: addsNoBackup,
 	}},
 	{"key holders", (*machine).checkKeyHolders, needsNothing, map[wayIn]string{
 		byUnparking: "repair keeps a parked key, and the cell's fence covers the twin's", byRepeat: "its gateway asks the holders (R19)",

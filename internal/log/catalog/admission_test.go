@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
 // waysThroughTheLog make a backup by each way, and return the error of the step that the admission judges.
@@ -34,6 +35,19 @@ var waysThroughTheLog = map[wayIn]func(w *world, ready func()) error{
 		in.AtLeast = true
 		return w.tryWhen(ready, intendCommand(id, in, FirstSequence+1))
 	},
+	byImport: func(w *world, ready func()) error {
+		return w.tryWhen(ready, w.backdated(api.ArchiveHold("jan", 1, "carol")))
+	},
+	byDating: func(w *world, ready func()) error { return w.tryWhen(ready, w.backdated()) },
+}
+
+// backdated opens an upload, and returns the command that commits it as a year old.
+func (w *world) backdated(holds ...*api.Hold) *Command {
+	command := w.commitCommands(w.begin(east, laptop()), 1, refsOf(1))[0]
+	b := command.GetCommit().Backup
+	b.Backdate(&api.Past{Created: w.date - year.Milliseconds()})
+	b.Holds = holds
+	return command
 }
 
 func (w *world) tryWhen(ready func(), c *Command) error {
@@ -62,15 +76,16 @@ func (w *world) groupOfOne(alone bool) *Command {
 
 // Each guard in turn is made to refuse everything. What each one refuses has tests of its own.
 func TestEveryWayInMeetsEveryGuardThatIsNotWaivedByName(t *testing.T) {
-	// The columns are: upload, group, parking, unparking, redaction, repeat.
+	// The columns are: upload, group, parking, unparking, redaction, repeat, import, dating.
 	applies := map[string]string{
-		"emptiness":        "yyy---",
-		"key holders":      "yyy-y-",
-		"lost chunks":      "yyyy--",
-		"bucket":           "yy----",
-		"multipart upload": "yy----",
-		"name":             "yyyy--",
-		"quota":            "yyy---",
+		"emptiness":        "yyy----y",
+		"origin":           "------yy",
+		"key holders":      "yyy-y-yy",
+		"lost chunks":      "yyyy--yy",
+		"bucket":           "yy----yy",
+		"multipart upload": "yy----yy",
+		"name":             "yyyy--yy",
+		"quota":            "yyy---yy",
 	}
 	require.Len(t, applies, len(guards), "each guard has a row")
 	require.Len(t, waysThroughTheLog, int(waysIn), "each way has a column")
@@ -98,7 +113,7 @@ func TestAConditionThatIsNeitherGivenNorWaivedIsRefused(t *testing.T) {
 	}
 	// A guard that judges by the record and the log alone has nothing to forget.
 	forgetting := map[string]func(*Commit){
-		"emptiness": nil, "key holders": nil, "lost chunks": nil,
+		"emptiness": nil, "origin": nil, "key holders": nil, "lost chunks": nil,
 		"bucket":           func(c *Commit) { object(c); c.BucketFence = nil },
 		"multipart upload": func(c *Commit) { object(c); c.Waived = uint32(all &^ InNoUpload) },
 		"name":             func(c *Commit) { c.Backup.Tracked, c.Waived = true, uint32(NoQuota) },

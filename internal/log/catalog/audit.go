@@ -63,7 +63,7 @@ func (m *machine) auditDone(id vault.BackupID, event *Event) {
 }
 
 func (m *machine) auditFirstLock(b *Backup) {
-	event := &Event{Date: cmp.Or(b.Unparked, b.Created), Action: "lock", By: b.Source, Backup: b.Id, Source: b.Source, Detail: "until " + dateText(b.Lock.Until)}
+	event := &Event{Date: cmp.Or(b.Unparked, b.Imported, b.Created), Action: "lock", By: b.Source, Backup: b.Id, Source: b.Source, Detail: "until " + dateText(b.Lock.Until)}
 	if b.LockedBy != "" {
 		event.By, event.Request = b.LockedBy, b.Id
 		m.auditDone(b.ID(), event)

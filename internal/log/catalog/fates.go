@@ -81,7 +81,7 @@ func factsOf(r rsm.Reader, source string) (backups []*Backup, facts []policy.Bac
 			continue
 		}
 		fact := b.facts(r)
-		fact.Counted = Since(r, now, b.Made)
+		fact.Counted = b.age(r, now)
 		if b.Unconfirmed && GetIntent(r, id).GetCopy() != nil { // it or its copy will stay, so it keeps its place in its period
 			fact.Unsound = b.Damaged || b.Original(r) != nil
 		}
@@ -112,8 +112,8 @@ func (b *Backup) facts(r rsm.Reader) policy.Backup {
 		Created: time.UnixMilli(b.Created), Incomplete: b.Incomplete, Shrunk: b.ShrunkFrom != nil,
 		Unusual: b.Churn.GetUnusual(), Alarmed: dateIfAny(b.Churn.GetAlarmed()),
 		OwnRetention: b.ownRetention() || b.Independent, Series: cmp.Or(b.Series, b.ReadSeries), SeriesWasRead: b.ReadSeries != 0,
-		Unparked: dateIfAny(b.Unparked),
-		Strand:   b.Strand, Site: b.ID().Home(), Leeway: time.Duration(b.Placing.GetLeeway()) * time.Millisecond,
+		Unparked: dateIfAny(b.Unparked), Imported: dateIfAny(b.Imported),
+		Strand: b.Strand, Site: b.ID().Home(), Leeway: time.Duration(b.Placing.GetLeeway()) * time.Millisecond,
 		Omits: append(b.Omits(), b.ReadFilters...), OmitsUnknown: !b.Tracked && !b.Identified,
 		Lacks: b.Lacks, ReplacedSince: dateIfAny(b.Churn.ReplacedSince()),
 		SeriesRest: b.SeriesRest, Unidentified: b.awaitsIdentity(), Stream: len(b.NameHash) > 0, NamedDay: b.NamedDay, Filters: b.Filters,
@@ -140,7 +140,7 @@ func (b *Backup) lacks(tiers []*policy.Tier, counted time.Duration) (longest *Pe
 	for _, tier := range tiers {
 		// The lock counts from the commit, so only the rest of its countdown is asked for.
 		lock := NewPeriod(b.Created, LockOf(tier))
-		if lock.Until < b.Lock.GetUntil() && b.Lock.lasts(b.Made) < lock.Length {
+		if lock.Until < b.Lock.GetUntil() && b.Lock.lasts(b.Made)+int64(b.ageAtImport()) < lock.Length {
 			lock.Until = b.Lock.Until + 1 // its own was dated by fast clocks, and only a later date counts as a change
 		}
 		if lock.Length -= int64(counted); lock.Length > 0 && lock.Until > b.Lock.GetUntil() && lock.Length > longest.GetLength() {

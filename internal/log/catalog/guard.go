@@ -172,7 +172,7 @@ func (m *machine) reinstate(id vault.BackupID, event *Event) {
 	}
 }
 
-// returnEvent follows a backup that was copied from the twin or reinstated.
+// returnEvent follows a backup that was copied from the twin, reinstated or imported.
 var returnEvent = []byte{'<'}
 
 // MayHaveReturned reports whether an event may mean such a backup, which is listed among earlier ones. A snapshot's event is nil.

@@ -160,7 +160,7 @@ func RecentUntracked(r rsm.Reader, source string, next *Backup) []*Backup {
 	return slices.DeleteFunc(newestBefore(r, source, limit), func(b *Backup) bool { return b.Tracked || !b.standsInSeries() })
 }
 
-func (b *Backup) isRecent(r rsm.Reader) bool { return Since(r, Now(r), b.Made) <= policy.AlarmWindow }
+func (b *Backup) isRecent(r rsm.Reader) bool { return b.age(r, Now(r)) <= policy.AlarmWindow }
 
 // rowsBefore returns the newest few of the backups that a source's rows name.
 func rowsBefore(r rsm.Reader, source string, limit []byte, most int) (heads []*Backup) {

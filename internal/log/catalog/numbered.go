@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"slices"
+
 	"bytes"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -66,7 +68,7 @@ func behindByNumber(mine, theirs *Backup) bool {
 
 // shows reports whether a live record without names is as an intent would have left it.
 func (b *Backup) shows(in *Intent) bool {
-	switch held := b.holdNamed(in.Hold.GetName()); in.Action {
+	switch held := slices.IndexFunc(b.Holds, in.namesHold); in.Action {
 	case Action_LOCK:
 		return b.Lock.GetUntil() == in.Lock.Until
 	case Action_HOLD:

@@ -77,9 +77,9 @@ func (b *Backup) adoptAmendments(theirs *Backup) {
 	}
 }
 
-// firstHolds returns the holds that a new backup is committed with. Only an object can have any.
+// firstHolds returns the holds that a new backup is committed with. Only an object or an import can have any.
 func (b *Backup) firstHolds() []*api.Hold {
-	if b.Object == nil {
+	if b.Object == nil && b.Imported == 0 {
 		return nil
 	}
 	return b.Holds
@@ -92,12 +92,12 @@ func (m *machine) auditFirstHolds(b *Backup) {
 	}
 }
 
-// isSoAlready reports whether the intent asks for an object's hold to be as it is. Both sites then log it, and nothing changes.
+// isSoAlready reports whether the intent asks for an object's or an archive's hold to be as it is. Both sites then log it, and nothing changes.
 func (in *Intent) isSoAlready(b *Backup) bool {
 	if !in.OrAlready {
 		return false
 	}
-	held := b.holdNamed(in.Hold.GetName()) >= 0
+	held := slices.ContainsFunc(b.Holds, in.namesHold)
 	return in.Action == Action_HOLD && held || in.Action == Action_RELEASE && !held
 }
 

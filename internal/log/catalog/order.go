@@ -49,6 +49,8 @@ func (m *machine) nextOrder(c *Commit) uint64 {
 	b := c.Backup
 	order := max(orderAt(b.Created), m.meta.order+1)
 	switch {
+	case b.Imported != 0:
+		return b.Order
 	case b.Parking != nil:
 		if totals := GetAloneTotals(m); totals.Parked > 0 {
 			return max(order, totals.LastOrder+1)

@@ -62,10 +62,14 @@ func checkHold(b *Backup, in *Intent) *Refusal {
 
 // checkNewHold judges a client's hold on a backup, lone or not, by those that stand.
 func checkNewHold(id vault.BackupID, standing []*api.Hold, hold *api.Hold) *Refusal {
+	// Archives and people each have their own places.
+	standing = slices.DeleteFunc(slices.Clone(standing), func(other *api.Hold) bool { return isForArchive(other) != isForArchive(hold) })
 	switch {
 	case len(Namesakes(standing, hold)) > 0:
 		return Refused(vault.Failed, "backup %s already has a hold named %q", id, hold.Name)
-	case len(standing) >= MaxHolds:
+	case isForArchive(hold) && len(standing) >= MaxArchives:
+		return Refused(vault.Failed, "backup %s is already in %d archives, which is the limit: retire one", id, MaxArchives)
+	case !isForArchive(hold) && len(standing) >= MaxHolds:
 		return Refused(vault.Failed, "backup %s already has %d holds, which is the limit", id, MaxHolds)
 	}
 	return nil
@@ -84,7 +88,7 @@ func CheckNewSourceHold(standing []*api.Hold, hold *api.Hold) error {
 
 // releases reports whether the intent, which may be nil, ends a hold.
 func (in *Intent) releases(hold *api.Hold) bool {
-	if in.GetAction() != Action_RELEASE || in.Hold.GetName() != hold.Name {
+	if in.GetAction() != Action_RELEASE || !in.namesHold(hold) {
 		return false
 	}
 	return len(in.Ends) == 0 || slices.Contains(in.Ends, holdDigest(hold))

@@ -74,7 +74,7 @@ func (b *Backup) LeavesOutAll(filters policy.Omissions) bool {
 }
 
 func (b *Backup) asBaseline(r rsm.Reader) *Baseline {
-	return &Baseline{Id: b.Id, Created: b.Created, LogicalBytes: b.LogicalBytes, Counted: int64(Since(r, Now(r), b.Made))}
+	return &Baseline{Id: b.Id, Created: b.Created, LogicalBytes: b.LogicalBytes, Counted: int64(b.age(r, Now(r)))}
 }
 
 // lastUnshrunk falls back on the largest of a scope whose backups have all shrunk, as its first may have from another's.

@@ -28,7 +28,7 @@ func isMisjudged(r rsm.Reader, id vault.BackupID) bool {
 
 func (m *machine) setMisjudged(b *Backup, misjudged bool) {
 	switch {
-	case !b.GetTracked():
+	case !b.GetTracked() || b.Imported != 0:
 	case misjudged:
 		m.Set(misjudgedTable.key().id(b.ID()), present)
 		m.at.Emit(reorderEvent)
@@ -45,6 +45,9 @@ func (m *machine) review(b *Backup) {
 
 // reviewAround is for a backup that is being filed.
 func (m *machine) reviewAround(b *Backup) {
+	if b.Imported != 0 { // it has its marks, and changes no other's
+		return
+	}
 	if original := b.Original(m); original != nil {
 		m.setMisjudged(b, isMisjudged(m, original.ID()))
 		return

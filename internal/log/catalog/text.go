@@ -14,6 +14,8 @@ const (
 	MaxNameBytes   = 255
 	MaxReasonBytes = 1024
 	MaxHolds       = 64
+	// MaxArchives is how many archives can hold one backup.
+	MaxArchives = 128
 	// MaxSourceHolds leaves room, in one command, for as many again from a site that took them alone.
 	MaxSourceHolds = 256
 	RequestIDBytes = api.RequestIDBytes

@@ -231,7 +231,7 @@ func (m *machine) commit(id vault.BackupID, c *Commit) error {
 	case u.Alone:
 		return vault.Errorf(vault.Busy, "upload %s has gone on without the other site", id)
 	}
-	parts, err := m.admit(byUpload, u, c)
+	parts, err := m.admit(c.GetBackup().wayOfUpload(), u, c)
 	if err != nil {
 		return err
 	}

@@ -74,6 +74,11 @@ func (c Comparison) verdict(b *Backup) verdict {
 		return verdict{doubtful: c.Suspect}
 	}
 	v := verdict{churn: &api.Churn{NewBytes: c.New.Bytes, ChangedFiles: c.New.Files}, doubtful: c.Suspect, cut: c.Last.Created}
+	if c.Last.isHistoryTo(b) { // the line starts afresh
+		usual := (&Backup{Files: b.Files}).usualBefore(c.changeSinceLast(b))
+		v.churn.UsualBytes, v.churn.UsualFiles = usual.bytes, usual.files
+		return v
+	}
 	if len(c.Donors) > 0 {
 		c.judgeByDonors(&v, b)
 	} else {

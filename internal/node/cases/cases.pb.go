@@ -466,9 +466,11 @@ type ReopenRequest struct {
 	Backup []byte                 `protobuf:"bytes,1,opt,name=backup,proto3" json:"backup,omitempty"`
 	Source string                 `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
 	// How often it has been reinstated before, and when it was last removed.
-	Reinstated    uint32 `protobuf:"varint,3,opt,name=reinstated,proto3" json:"reinstated,omitempty"`
-	Removed       int64  `protobuf:"varint,4,opt,name=removed,proto3" json:"removed,omitempty"`
-	By            string `protobuf:"bytes,5,opt,name=by,proto3" json:"by,omitempty"`
+	Reinstated uint32 `protobuf:"varint,3,opt,name=reinstated,proto3" json:"reinstated,omitempty"`
+	Removed    int64  `protobuf:"varint,4,opt,name=removed,proto3" json:"removed,omitempty"`
+	By         string `protobuf:"bytes,5,opt,name=by,proto3" json:"by,omitempty"`
+	// Level 4: set if the backup was imported, and not reinstated. Before its commit removed is 0, and after it that is its date.
+	Imported      bool `protobuf:"varint,2500,opt,name=imported,proto3" json:"imported,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -536,6 +538,13 @@ func (x *ReopenRequest) GetBy() string {
 		return x.By
 	}
 	return ""
+}
+
+func (x *ReopenRequest) GetImported() bool {
+	if x != nil {
+		return x.Imported
+	}
+	return false
 }
 
 // Review is how far the servers' search for a case's paths has come. The client carries it, sealed.
@@ -680,7 +689,9 @@ type Share struct {
 	// Only in a reply: names that the request lacked.
 	Links []*api.Link `protobuf:"bytes,130,rep,name=links,proto3" json:"links,omitempty"`
 	// Only in a reply, from level 3: this page's backups that hold the paths.
-	Sure          [][]byte `protobuf:"bytes,880,rep,name=sure,proto3" json:"sure,omitempty"`
+	Sure [][]byte `protobuf:"bytes,880,rep,name=sure,proto3" json:"sure,omitempty"`
+	// Only in the answer to a StandingRequest: the archives that hold some of the backups.
+	Archives      []string `protobuf:"bytes,2500,rep,name=archives,proto3" json:"archives,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -795,6 +806,13 @@ func (x *Share) GetLinks() []*api.Link {
 func (x *Share) GetSure() [][]byte {
 	if x != nil {
 		return x.Sure
+	}
+	return nil
+}
+
+func (x *Share) GetArchives() []string {
+	if x != nil {
+		return x.Archives
 	}
 	return nil
 }
@@ -1259,9 +1277,11 @@ func (x *SearchTicket) GetDate() int64 {
 
 // StandingRequest asks a home for its share of an open case, as it is now.
 type StandingRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Reference     string                 `protobuf:"bytes,1,opt,name=reference,proto3" json:"reference,omitempty"`
-	Search        *api.SearchRequest     `protobuf:"bytes,2,opt,name=search,proto3" json:"search,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Search on, although the case is known to be open.
+	Whole         bool               `protobuf:"varint,2500,opt,name=whole,proto3" json:"whole,omitempty"`
+	Reference     string             `protobuf:"bytes,1,opt,name=reference,proto3" json:"reference,omitempty"`
+	Search        *api.SearchRequest `protobuf:"bytes,2,opt,name=search,proto3" json:"search,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1294,6 +1314,13 @@ func (x *StandingRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use StandingRequest.ProtoReflect.Descriptor instead.
 func (*StandingRequest) Descriptor() ([]byte, []int) {
 	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *StandingRequest) GetWhole() bool {
+	if x != nil {
+		return x.Whole
+	}
+	return false
 }
 
 func (x *StandingRequest) GetReference() string {
@@ -1524,7 +1551,7 @@ const file_internal_node_cases_cases_proto_rawDesc = "" +
 	"\n" +
 	"unsearched\x18\x01 \x01(\fR\n" +
 	"unsearched\x12\x18\n" +
-	"\aremoved\x18\x02 \x01(\bR\aremoved\"\x89\x01\n" +
+	"\aremoved\x18\x02 \x01(\bR\aremoved\"\xa6\x01\n" +
 	"\rReopenRequest\x12\x16\n" +
 	"\x06backup\x18\x01 \x01(\fR\x06backup\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12\x1e\n" +
@@ -1532,7 +1559,8 @@ const file_internal_node_cases_cases_proto_rawDesc = "" +
 	"reinstated\x18\x03 \x01(\rR\n" +
 	"reinstated\x12\x18\n" +
 	"\aremoved\x18\x04 \x01(\x03R\aremoved\x12\x0e\n" +
-	"\x02by\x18\x05 \x01(\tR\x02by\"\xb1\x02\n" +
+	"\x02by\x18\x05 \x01(\tR\x02by\x12\x1b\n" +
+	"\bimported\x18\xc4\x13 \x01(\bR\bimported\"\xb1\x02\n" +
 	"\x06Review\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05close\x18\x02 \x01(\bR\x05close\x12\x12\n" +
@@ -1543,7 +1571,7 @@ const file_internal_node_cases_cases_proto_rawDesc = "" +
 	"\x05began\x18\x90\x03 \x01(\x03R\x05began\x12$\n" +
 	"\rreserve_parts\x18\xf0\x06 \x01(\rR\freserveParts\x12-\n" +
 	"\x05found\x18\xf1\x06 \x01(\v2\x16.lockvault.cases.ShareR\x05found\x12\x1b\n" +
-	"\bcompared\x18\xf2\x06 \x01(\fR\bcompared\"\xb4\x02\n" +
+	"\bcompared\x18\xf2\x06 \x01(\fR\bcompared\"\xd1\x02\n" +
 	"\x05Share\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x12\x14\n" +
@@ -1557,7 +1585,8 @@ const file_internal_node_cases_cases_proto_rawDesc = "" +
 	"\x0ffirst_lock_ends\x18\n" +
 	" \x01(\x03R\rfirstLockEnds\x12*\n" +
 	"\x05links\x18\x82\x01 \x03(\v2\x13.lockvault.api.LinkR\x05links\x12\x13\n" +
-	"\x04sure\x18\xf0\x06 \x03(\fR\x04sure\"\xb8\x01\n" +
+	"\x04sure\x18\xf0\x06 \x03(\fR\x04sure\x12\x1b\n" +
+	"\barchives\x18\xc4\x13 \x03(\tR\barchives\"\xb8\x01\n" +
 	"\fShareRequest\x124\n" +
 	"\x06search\x18\x01 \x01(\v2\x1c.lockvault.api.SearchRequestR\x06search\x12\x14\n" +
 	"\x05close\x18\x02 \x01(\bR\x05close\x12,\n" +
@@ -1586,8 +1615,9 @@ const file_internal_node_cases_cases_proto_rawDesc = "" +
 	"\x06rivals\x18\x03 \x03(\fR\x06rivals\":\n" +
 	"\fSearchTicket\x12\x16\n" +
 	"\x06search\x18\x01 \x01(\fR\x06search\x12\x12\n" +
-	"\x04date\x18\x02 \x01(\x03R\x04date\"e\n" +
-	"\x0fStandingRequest\x12\x1c\n" +
+	"\x04date\x18\x02 \x01(\x03R\x04date\"|\n" +
+	"\x0fStandingRequest\x12\x15\n" +
+	"\x05whole\x18\xc4\x13 \x01(\bR\x05whole\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\tR\treference\x124\n" +
 	"\x06search\x18\x02 \x01(\v2\x1c.lockvault.api.SearchRequestR\x06search\"\xb1\x02\n" +
 	"\bErasures\x12=\n" +

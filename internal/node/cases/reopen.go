@@ -3,6 +3,7 @@ package cases
 import (
 	"bytes"
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -37,14 +38,13 @@ func (s *service) reopen(ctx context.Context, from *vault.Identity, request *Reo
 	if err := s.Log.Barrier(ctx); err != nil {
 		return nil, vault.NoEffect(err)
 	}
-	opening := &api.Opening{Nonce: escrow.KeyOf(string(request.Backup), request.Reinstated), Reinstated: request.Backup}
-	references, err := s.mayHaveMissed(request, opening)
+	openings, err := s.mayHaveMissed(request)
 	if err != nil {
 		return nil, err
 	}
-	for _, reference := range references {
+	for _, reference := range slices.Sorted(maps.Keys(openings)) {
 		event := &catalog.Event{Action: "case reopen", By: request.By, Backup: request.Backup, Source: request.Source, Detail: reference}
-		command := &Command{Case: &api.Case{Reference: reference}, Opening: opening, Request: requests.Own(event)}
+		command := &Command{Case: &api.Case{Reference: reference}, Opening: openings[reference], Request: requests.Own(event)}
 		if _, err := s.logAtBoth(ctx, command); err != nil {
 			return nil, err
 		}
@@ -52,9 +52,10 @@ func (s *service) reopen(ctx context.Context, from *vault.Identity, request *Reo
 	return s.serveMark(ctx, from, nil)
 }
 
-// mayHaveMissed returns the references of the cases that must gain a reinstated backup's opening.
-func (s *service) mayHaveMissed(request *ReopenRequest, opening *api.Opening) (references []string, _ error) {
-	since := request.Removed - time.Duration(s.Peers.Map().Settings.MaxSkew).Milliseconds()
+// mayHaveMissed returns the opening that each case must gain for a backup that is reinstated or imported, by its reference.
+func (s *service) mayHaveMissed(request *ReopenRequest) (map[string]*api.Opening, error) {
+	skew, openings := time.Duration(s.Peers.Map().Settings.MaxSkew), map[string]*api.Opening{}
+	since := request.Removed - skew.Milliseconds()
 	state, release := s.Log.Snapshot()
 	defer release()
 	for _, raw := range rsm.ScanPrefix(state, caseKey("")) {
@@ -62,16 +63,22 @@ func (s *service) mayHaveMissed(request *ReopenRequest, opening *api.Opening) (r
 		if err != nil {
 			return nil, err
 		}
-		missed := hasBackup(state, c.Reference, request.Backup) ||
-			policy.Matches(c.Sources, request.Source) && (c.Closed == 0 || c.Closed >= since)
-		if missed && !includes(c, &api.Case{Nonce: opening.Nonce}) {
-			references = append(references, c.Reference)
+		var opening *api.Opening
+		if request.Imported {
+			opening = openingForImport(c, request, skew)
+		} else if hasBackup(state, c.Reference, request.Backup) || policy.Matches(c.Sources, request.Source) && (c.Closed == 0 || c.Closed >= since) {
+			opening = &api.Opening{Nonce: escrow.KeyOf(string(request.Backup), request.Reinstated), Reinstated: request.Backup}
+		}
+		if opening != nil && !includes(c, &api.Case{Nonce: opening.Nonce}) {
+			openings[c.Reference] = opening
 		}
 	}
-	return references, nil
+	return openings, nil
 }
 
 // reopenedFor reports whether a case has been told that a backup came back, or may have.
 func reopenedFor(c *api.Case, b *catalog.Backup) bool {
-	return slices.ContainsFunc(c.Rivals, func(o *api.Opening) bool { return o.AndOthers || bytes.Equal(o.Reinstated, b.Id) })
+	return slices.ContainsFunc(c.Rivals, func(o *api.Opening) bool {
+		return o.AndOthers || o.Imported && b.Imported != 0 || bytes.Equal(o.Reinstated, b.Id)
+	})
 }

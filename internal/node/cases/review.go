@@ -177,6 +177,9 @@ func (p *Share) holders() uint32 { return p.Due + p.Held + p.Locked }
 
 func (p *Share) add(other *Share) {
 	p.Uploads, p.Due, p.Held, p.Locked = p.Uploads+other.Uploads, p.Due+other.Due, p.Held+other.Held, p.Locked+other.Locked
+	if len(other.Archives) > 0 {
+		p.Archives = slices.Compact(slices.Sorted(slices.Values(append(p.Archives, other.Archives...))))
+	}
 	if other.FirstLockEnds != 0 && (p.FirstLockEnds == 0 || other.FirstLockEnds < p.FirstLockEnds) {
 		p.FirstLockEnds = other.FirstLockEnds
 	}

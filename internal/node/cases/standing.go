@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,7 +17,9 @@ import (
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/policy"
+	"github.com/lockvault/lockvault/internal/formats/record"
 	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/records"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
@@ -138,7 +141,7 @@ func (f follower) standing(ctx context.Context, _ *vault.Identity, request *Stan
 		}
 	})
 	share := f.judge(next.holders)
-	if share.Passed = share.Due+share.Held > 0; share.Passed {
+	if share.Passed = share.Due+share.Held > 0 && !request.Whole; share.Passed {
 		return share, nil
 	}
 	search.After = known.after
@@ -157,7 +160,7 @@ func (f follower) standing(ctx context.Context, _ *vault.Identity, request *Stan
 	if share.Links = without(links, nil); len(links) == 0 { // else the next look must find them too, unless the case has them by then
 		f.trails.Add(key, next)
 	}
-	share.Passed = more == nil || share.Due+share.Held > 0 || len(share.Links) > 0
+	share.Passed = more == nil || share.Due+share.Held > 0 && !request.Whole || len(share.Links) > 0
 	return share, nil
 }
 
@@ -217,7 +220,7 @@ func (s *service) judge(holders map[vault.BackupID]holderState) *Share {
 		switch b := catalog.GetBackup(state, id); {
 		case b == nil || how == keptMarker:
 		case len(holds.Listing(b).Holds) > 0:
-			share.Held++
+			share.add(&Share{Held: 1, Archives: archivesOf(b)})
 		case b.Lock != nil || owed(b) != 0:
 			share.add(&Share{Locked: 1, FirstLockEnds: max(b.Lock.GetUntil(), owed(b))})
 		default:
@@ -227,13 +230,38 @@ func (s *service) judge(holders map[vault.BackupID]holderState) *Share {
 	return share
 }
 
-// retainedUntil asks every home about an open case.
-func (s *service) retainedUntil(ctx context.Context, reference string) (int64, error) {
+func archivesOf(b *catalog.Backup) (names []string) {
+	for _, hold := range b.Holds {
+		if hold.Archive != "" {
+			names = append(names, hold.Archive)
+		}
+	}
+	return names
+}
+
+// mayBeArchived reports whether any archive is of some of a case's sources.
+func (s *service) mayBeArchived(c *api.Case) (may bool) {
+	s.Log.View(func(state rsm.Reader) {
+		for r := range records.List(state, record.Archive, nil) {
+			for _, value := range r.Values() {
+				a := new(api.Archive)
+				may = may || a.UnmarshalVT(value) == nil && a.IsLive() && slices.ContainsFunc(a.Sources, func(pattern string) bool {
+					return policy.Matches(c.Sources, pattern) || slices.ContainsFunc(c.Sources, func(own string) bool { return vault.SourceMatches(pattern, own) })
+				})
+			}
+		}
+	})
+	return may
+}
+
+// standingOf asks every home about an open case. It returns until when only locks hold that up, and which archives do.
+func (s *service) standingOf(ctx context.Context, reference string) (retainedUntil int64, archives []string, _ error) {
 	c, err := s.withPaths(ctx, reference)
 	if err != nil || c.Closed != 0 || c.NeedsPaths {
-		return 0, err
+		return 0, nil, err
 	}
 	request := &StandingRequest{Reference: reference, Search: &api.SearchRequest{Paths: c.Paths, Links: c.Links, Sources: c.Sources, Names: true}}
+	request.Whole = s.mayBeArchived(c)
 	var group errgroup.Group
 	var mu sync.Mutex
 	all := new(Share)
@@ -259,18 +287,19 @@ func (s *service) retainedUntil(ctx context.Context, reference string) (int64, e
 	}
 	if err = group.Wait(); err == nil && len(all.Links) > 0 {
 		if err = s.learn(ctx, c, all.Links); err == nil {
-			return s.retainedUntil(ctx, reference)
+			return s.standingOf(ctx, reference)
 		}
 	}
 	if all.Due+all.Held == 0 {
-		return all.FirstLockEnds, err
+		return all.FirstLockEnds, nil, err
 	}
-	return 0, nil
+	return 0, all.Archives, nil
 }
 
 // check corrects c, or marks it as unchecked. It can record a change too, which any later review outranks.
 func (s *service) check(ctx context.Context, c *api.Case, record bool) {
-	until, err := s.retainedUntil(ctx, c.Reference)
+	until, archives, err := s.standingOf(ctx, c.Reference)
+	c.Archives = archives
 	if c.Unchecked = err != nil; c.Unchecked || until == c.RetainedUntil {
 		return
 	}

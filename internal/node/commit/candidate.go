@@ -33,6 +33,7 @@ type Candidate struct {
 	Manifest                     *api.Manifest
 	Deserted                     [][]byte
 	Incomplete, AllowEmpty, Once bool
+	Past                         *api.Past
 
 	Root vault.Pointer
 	// Summary is of its tree. While that is unstored, Refs has only what it inherits.
@@ -88,9 +89,12 @@ type Completed struct {
 // Compare finds the candidate's line, and holds its tree against the earlier backups there (R17, R30). It comes before Commit.
 func (c *Committer) Compare(ctx context.Context, b *Candidate, sound tree.Surveyed) (err error) {
 	source, now := b.Upload.Source, c.Clock.Now()
+	if b.Past != nil {
+		now = time.UnixMilli(b.Past.Created)
+	}
 	b.identity = c.identify(b, now)
 	b.filters = c.Keys.Filters(source, b.Manifest, now)
-	if b.Once || b.Manifest.Object != nil {
+	if b.Once || b.Manifest.Object != nil || b.Past != nil {
 		return nil
 	}
 	b.compared, err = c.Comparer.Compare(ctx, compare.Newcomer{
@@ -102,7 +106,7 @@ func (c *Committer) Compare(ctx context.Context, b *Candidate, sound tree.Survey
 }
 
 func (c *Committer) identify(b *Candidate, now time.Time) *catalog.Identity {
-	if b.Once {
+	if b.Once || b.Past != nil {
 		return c.Keys.Identify(b.Upload.Source, b.Manifest, now)
 	}
 	return c.Keys.IdentifyNext(b.Upload.Source, b.Manifest, now)
@@ -125,13 +129,13 @@ func (c *Committer) describe(b *Candidate, key *vault.BackupKey) (twin.Commit, e
 		LogicalBytes: b.Summary.LogicalBytes, Files: b.Summary.Files,
 		SealedManifest: keys.Seal(key, b.Upload.ID(), plain), NameHash: c.Keys.StreamHash(b.Upload.Source, manifest),
 		Incomplete: b.Incomplete, AllowEmpty: b.AllowEmpty, Stream: manifest.IsStream(), Scan: twin.ScanOf(manifest),
-		Object: manifest.Object,
+		Object: manifest.Object, Past: b.Past,
 	}, err
 }
 
 // charged returns the candidate as its source's quota sees it.
 func (b *Candidate) charged() quota.Backup {
-	locked := b.Upload.Lock != nil || b.Terms != nil && b.Terms.Lock != nil
+	locked := b.Upload.Lock != nil || b.Terms != nil && b.Terms.Lock != nil || b.Past.GetLockedUntil() != 0
 	return quota.Backup{
 		Upload: b.Upload, Refs: b.Summary.Refs, ParentRefs: b.ParentRefs, ManifestBytes: b.Manifest.SizeVT(), Locked: locked,
 		Completes: b.Manifest.Object.Completes(),

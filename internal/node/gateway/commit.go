@@ -39,7 +39,10 @@ func (g *Gateway) commit(ctx context.Context, from *vault.Identity, request *api
 	reply, err := g.commitOpen(ctx, from, request)
 	// Any step may be the first to find the upload gone: the twin can know of a commit before this replica does.
 	if vault.KindOf(err) == vault.NotFound {
-		return g.Committer.Outcome(ctx, from, vault.BackupID(request.Upload))
+		reply, err = g.Committer.Outcome(ctx, from, vault.BackupID(request.Upload))
+	}
+	if err == nil && request.Past != nil {
+		err = g.Imports.Admitted(ctx, from, vault.BackupID(request.Upload), request.Past)
 	}
 	return reply, err
 }
@@ -56,7 +59,7 @@ func (g *Gateway) commitOpen(ctx context.Context, from *vault.Identity, request 
 	working, done := context.WithCancel(ctx)
 	defer done()
 	ticket := g.Twin.KeepFresh(working, request.Ticket)
-	terms, err := g.Objects.Terms(ctx, from, u.Upload, request.Manifest.GetObject())
+	terms, err := g.terms(ctx, from, u.Upload, request)
 	if err != nil {
 		return nil, err
 	}
@@ -102,6 +105,7 @@ func (g *Gateway) makeDurable(ctx context.Context, u *upload, request *api.Commi
 	b := &commit.Candidate{
 		Upload: u.Upload, Alone: u.Alone, ParentRefs: rights.parent,
 		Manifest: manifest, Deserted: request.Deserted, Incomplete: request.Incomplete, AllowEmpty: request.AllowEmpty, Once: request.Once,
+		Past: request.Past,
 	}
 	summary, err := g.survey(ctx, u, root, rights, func(sound tree.Surveyed) error { return g.Committer.Compare(ctx, b, sound) })
 	if err != nil {

@@ -138,17 +138,26 @@ func (s *Service) noteProtection(ctx context.Context, reply *api.ObjectsReply, b
 
 // readTags puts a version's present tags in its manifest.
 func (s *Service) readTags(ctx context.Context, v names.Stream) error {
-	if len(v.Object.SealedTags) == 0 {
-		return nil
+	retagged, err := s.Retagged(ctx, v.Backup)
+	if retagged != nil {
+		v.Manifest.Object.Tags = retagged.Tags
 	}
-	key, err := s.Keys.StartRead(v.Backup).Key(ctx)
+	return err
+}
+
+// Retagged returns an object with only a backup's present tags, or nil if they have not changed since its commit.
+func (s *Service) Retagged(ctx context.Context, b *catalog.Backup) (*api.Object, error) {
+	if len(b.Object.GetSealedTags()) == 0 {
+		return nil, nil
+	}
+	key, err := s.Keys.StartRead(b).Key(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	plain, err := keys.Unseal(&key, v.ID(), v.Object.SealedTags)
+	plain, err := keys.Unseal(&key, b.ID(), b.Object.SealedTags)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	v.Manifest.Object.Tags = nil
-	return v.Manifest.Object.UnmarshalVT(plain)
+	retagged := new(api.Object)
+	return retagged, retagged.UnmarshalVT(plain)
 }

@@ -204,6 +204,8 @@ func TestDaysOfSpaceAreRecordedAndDrawn(t *testing.T) {
 	require.Contains(t, b.text("main"), "29 Apr")
 }
 
+func (*clinic) Archives(context.Context) ([]*client.Archive, error) { return nil, nil }
+
 func (*clinic) LapsedSources(context.Context) (map[string]time.Time, error) {
 	return map[string]time.Time{}, nil
 }

@@ -139,6 +139,8 @@ func open(t testing.TB, h *hospital) *Dashboard {
 	return d
 }
 
+func (*hospital) Archives(context.Context) ([]*client.Archive, error) { return nil, nil }
+
 func (*hospital) LapsedSources(context.Context) (map[string]time.Time, error) {
 	return map[string]time.Time{}, nil
 }

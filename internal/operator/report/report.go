@@ -32,6 +32,7 @@ type Cluster interface {
 	List(ctx context.Context, source string) iter.Seq2[*client.Listing, error]
 	Unshared(ctx context.Context, source string) (*client.Unshared, error)
 	SourceHolds(context.Context) ([]client.Hold, error)
+	Archives(context.Context) ([]*client.Archive, error)
 	Approvals(context.Context) ([]client.Approval, error)
 	Jobs(context.Context) ([]*client.Job, error)
 	EndedJobs(context.Context) (client.EndedJobs, error)
@@ -75,6 +76,7 @@ type Report struct {
 	Space    Space     `json:"space"`
 	Locks    Locks     `json:"locks"`
 	Erasures []Erasure `json:"erasures"`
+	Archives []Archive `json:"archives"`
 	// Rehearsal is nil if there has been none. Restores are under way.
 	Rehearsal *health.Rehearsal `json:"rehearsal"`
 	Restores  uint64            `json:"restores"`
@@ -163,6 +165,8 @@ type Erasure struct {
 	RetainedUntil time.Time `json:"retained_until,omitzero"`
 	// Unchecked means that the state is as last recorded, since not every cell could be asked.
 	Unchecked bool `json:"unchecked,omitempty"`
+	// Archives must be retired before it can close.
+	Archives []string `json:"archives,omitempty"`
 	// Left is the time until the deadline.
 	Left time.Duration `json:"-"`
 }
@@ -239,6 +243,7 @@ func build(ctx context.Context, cluster Cluster, window Period, zone *time.Locat
 	if r.Erasures, err = erasures(ctx, cluster); err != nil {
 		return nil, fmt.Errorf("list the erasure requests: %w", err)
 	}
+	r.readArchives(ctx, cluster)
 	return r, nil
 }
 
@@ -267,7 +272,7 @@ func erasures(ctx context.Context, cluster Cluster) ([]Erasure, error) {
 		}
 		open = append(open, Erasure{
 			Reference: found.Reference, Deadline: found.Deadline, State: state, RetainedUntil: found.RetainedUntil,
-			Unchecked: found.Unchecked, Left: found.Left,
+			Unchecked: found.Unchecked, Left: found.Left, Archives: found.Archives,
 		})
 	}
 	slices.SortStableFunc(open, func(a, b Erasure) int {

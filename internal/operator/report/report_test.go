@@ -270,6 +270,8 @@ func TestSumsOfHugeSparseBackupsDoNotWrap(t *testing.T) {
 	require.GreaterOrEqual(t, min(r.Space.LogicalBytes, r.Window.LogicalBytes), uint64(1<<62))
 }
 
+func (*fake) Archives(context.Context) ([]*client.Archive, error) { return nil, nil }
+
 func (*fake) LapsedSources(context.Context) (map[string]time.Time, error) {
 	return map[string]time.Time{}, nil
 }

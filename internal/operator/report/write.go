@@ -62,6 +62,7 @@ func (r *Report) WriteText(w io.Writer, limit int) {
 		rows = append(rows, []string{e.Reference, human.Time(e.Deadline), state})
 	}
 	section(w, "Open erasure requests", []string{"CASE", "DEADLINE", "STATE"}, rows)
+	r.writeArchives(w)
 	rows = nil
 	for _, c := range r.Causes {
 		rows = append(rows, []string{c.Cause, comma(c.Sources)})
@@ -215,6 +216,9 @@ func (r *Report) WriteCSV(w io.Writer) error {
 	}
 	for _, e := range r.Erasures {
 		rows = append(rows, []string{"erasure-" + e.State, cell(e.Reference), stamp(cmp.Or(e.RetainedUntil, e.Deadline))})
+	}
+	for _, a := range r.Archives {
+		rows = append(rows, []string{"archive-" + a.State, cell(a.Name), stamp(a.Created), "", fmt.Sprint(a.Backups)})
 	}
 	for _, finding := range r.Findings() {
 		for _, s := range finding.Sources {

@@ -153,7 +153,9 @@ type Backup struct {
 	// It may be bad, although it raised no alarm (R30).
 	Doubtful bool `protobuf:"varint,1101,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
 	// Level 4: the filters that its manifest names, if it has no line.
-	ReadFilters   []uint32 `protobuf:"fixed32,2600,rep,packed,name=read_filters,json=readFilters,proto3" json:"read_filters,omitempty"`
+	ReadFilters []uint32 `protobuf:"fixed32,2600,rep,packed,name=read_filters,json=readFilters,proto3" json:"read_filters,omitempty"`
+	// When it was committed here, if it comes from an archive or from another tool's history.
+	Imported      int64 `protobuf:"varint,2500,opt,name=imported,proto3" json:"imported,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -384,6 +386,13 @@ func (x *Backup) GetReadFilters() []uint32 {
 	return nil
 }
 
+func (x *Backup) GetImported() int64 {
+	if x != nil {
+		return x.Imported
+	}
+	return 0
+}
+
 // Line identifies a source's backups of the same paths and filters. Compare two with policy.Line.
 type Line struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -602,7 +611,10 @@ type Hold struct {
 	// For a hold on a whole source: its name, or the start of several followed by *.
 	Sources string `protobuf:"bytes,5,opt,name=sources,proto3" json:"sources,omitempty"`
 	// It stands beside any other hold of its name. One that was placed below level 3 gives way to such a hold.
-	Distinct      bool `protobuf:"varint,840,opt,name=distinct,proto3" json:"distinct,omitempty"`
+	Distinct bool `protobuf:"varint,840,opt,name=distinct,proto3" json:"distinct,omitempty"`
+	// Level 4: the archive that has a copy of the backup, and its round. Only that archive's retirement ends the hold.
+	Archive       string `protobuf:"bytes,2500,opt,name=archive,proto3" json:"archive,omitempty"`
+	Round         uint32 `protobuf:"varint,2501,opt,name=round,proto3" json:"round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -677,6 +689,20 @@ func (x *Hold) GetDistinct() bool {
 		return x.Distinct
 	}
 	return false
+}
+
+func (x *Hold) GetArchive() string {
+	if x != nil {
+		return x.Archive
+	}
+	return ""
+}
+
+func (x *Hold) GetRound() uint32 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
 }
 
 // Manifest is the part of a backup that is sealed under its key.
@@ -1480,7 +1506,7 @@ const file_internal_protocol_api_backup_proto_rawDesc = "" +
 	"\x06months\x18\xa0\x01 \x01(\rR\x06months\x12 \n" +
 	"\vmonth_nanos\x18\xa1\x01 \x01(\x03R\n" +
 	"monthNanos\x12\x15\n" +
-	"\x05until\x18\xea\x03 \x01(\x03R\x05until\"\x87\a\n" +
+	"\x05until\x18\xea\x03 \x01(\x03R\x05until\"\xa4\a\n" +
 	"\x06Backup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12 \n" +
@@ -1514,7 +1540,8 @@ const file_internal_protocol_api_backup_proto_rawDesc = "" +
 	"\rdelete_marker\x18\xea\a \x01(\bR\fdeleteMarker\x12/\n" +
 	"\x05place\x18\xcc\b \x01(\v2\x18.lockvault.api.LinePlaceR\x05place\x12\x1b\n" +
 	"\bdoubtful\x18\xcd\b \x01(\bR\bdoubtful\x12\"\n" +
-	"\fread_filters\x18\xa8\x14 \x03(\aR\vreadFilters\"Y\n" +
+	"\fread_filters\x18\xa8\x14 \x03(\aR\vreadFilters\x12\x1b\n" +
+	"\bimported\x18\xc4\x13 \x01(\x03R\bimported\"Y\n" +
 	"\x04Line\x12\x16\n" +
 	"\x06series\x18\x01 \x01(\aR\x06series\x12\x1f\n" +
 	"\vseries_rest\x18\x02 \x01(\fR\n" +
@@ -1530,14 +1557,16 @@ const file_internal_protocol_api_backup_proto_rawDesc = "" +
 	"\vdated_early\x18\x02 \x01(\x03R\n" +
 	"datedEarly\x12\"\n" +
 	"\fsource_since\x18\xb6\x02 \x01(\x03R\vsourceSince\x12$\n" +
-	"\rseries_before\x18\xf0\x06 \x01(\x03R\fseriesBefore\"\x9e\x01\n" +
+	"\rseries_before\x18\xf0\x06 \x01(\x03R\fseriesBefore\"\xd0\x01\n" +
 	"\x04Hold\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x1b\n" +
 	"\tplaced_by\x18\x03 \x01(\tR\bplacedBy\x12\x16\n" +
 	"\x06placed\x18\x04 \x01(\x03R\x06placed\x12\x18\n" +
 	"\asources\x18\x05 \x01(\tR\asources\x12\x1b\n" +
-	"\bdistinct\x18\xc8\x06 \x01(\bR\bdistinct\"\x91\x04\n" +
+	"\bdistinct\x18\xc8\x06 \x01(\bR\bdistinct\x12\x19\n" +
+	"\aarchive\x18\xc4\x13 \x01(\tR\aarchive\x12\x15\n" +
+	"\x05round\x18\xc5\x13 \x01(\rR\x05round\"\x91\x04\n" +
 	"\bManifest\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\fR\x05paths\x12;\n" +

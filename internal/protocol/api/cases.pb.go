@@ -67,7 +67,9 @@ type Case struct {
 	// Only in a reply: it was reopened after its paths had been dropped, and cannot close until they are given again.
 	NeedsPaths bool `protobuf:"varint,230,opt,name=needs_paths,json=needsPaths,proto3" json:"needs_paths,omitempty"`
 	// When its closing began to search. A closing by a release up to 0.5.0 has none, until it is copied to other disks.
-	Cutoff        int64 `protobuf:"varint,400,opt,name=cutoff,proto3" json:"cutoff,omitempty"`
+	Cutoff int64 `protobuf:"varint,400,opt,name=cutoff,proto3" json:"cutoff,omitempty"`
+	// Only in a list: the archives that have copies of backups which may hold its paths.
+	Archives      []string `protobuf:"bytes,2500,rep,name=archives,proto3" json:"archives,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -277,6 +279,13 @@ func (x *Case) GetCutoff() int64 {
 	return 0
 }
 
+func (x *Case) GetArchives() []string {
+	if x != nil {
+		return x.Archives
+	}
+	return nil
+}
+
 // Opening has the fields of a Case that tell one opening from another.
 type Opening struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -285,7 +294,9 @@ type Opening struct {
 	// Set in place of paths: this backup of the case's sources was reinstated, so no earlier search counts.
 	Reinstated []byte `protobuf:"bytes,230,opt,name=reinstated,proto3" json:"reinstated,omitempty"`
 	// With that: it came back from a parted history, and any other backup of the sources may have too.
-	AndOthers     bool `protobuf:"varint,420,opt,name=and_others,json=andOthers,proto3" json:"and_others,omitempty"`
+	AndOthers bool `protobuf:"varint,420,opt,name=and_others,json=andOthers,proto3" json:"and_others,omitempty"`
+	// Level 4, in place of and_others: it was imported, and so may any other backup of the sources be.
+	Imported      bool `protobuf:"varint,2500,opt,name=imported,proto3" json:"imported,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -344,6 +355,13 @@ func (x *Opening) GetReinstated() []byte {
 func (x *Opening) GetAndOthers() bool {
 	if x != nil {
 		return x.AndOthers
+	}
+	return false
+}
+
+func (x *Opening) GetImported() bool {
+	if x != nil {
+		return x.Imported
 	}
 	return false
 }
@@ -1277,7 +1295,9 @@ type CasesInRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Backup []byte                 `protobuf:"bytes,1,opt,name=backup,proto3" json:"backup,omitempty"`
 	// If any are given, only what lies under these counts.
-	Paths         [][]byte `protobuf:"bytes,2,rep,name=paths,proto3" json:"paths,omitempty"`
+	Paths [][]byte `protobuf:"bytes,2,rep,name=paths,proto3" json:"paths,omitempty"`
+	// Asks for the places.
+	Places        bool `protobuf:"varint,2500,opt,name=places,proto3" json:"places,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1326,9 +1346,22 @@ func (x *CasesInRequest) GetPaths() [][]byte {
 	return nil
 }
 
+func (x *CasesInRequest) GetPlaces() bool {
+	if x != nil {
+		return x.Places
+	}
+	return false
+}
+
 type CasesInReply struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	References []string               `protobuf:"bytes,1,rep,name=references,proto3" json:"references,omitempty"`
+	// The paths in the backup's tree that those cases cover. "" is all of it.
+	Places [][]byte `protobuf:"bytes,2500,rep,name=places,proto3" json:"places,omitempty"`
+	// Those of the references whose places cannot be told, or not to this caller.
+	Unplaced []string `protobuf:"bytes,2501,rep,name=unplaced,proto3" json:"unplaced,omitempty"`
+	// Set if places was asked for. A node of 0.7.0 leaves it out.
+	Placed bool `protobuf:"varint,2502,opt,name=placed,proto3" json:"placed,omitempty"`
 	// As in OpenReply.
 	Alone         bool `protobuf:"varint,110,opt,name=alone,proto3" json:"alone,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1370,6 +1403,27 @@ func (x *CasesInReply) GetReferences() []string {
 		return x.References
 	}
 	return nil
+}
+
+func (x *CasesInReply) GetPlaces() [][]byte {
+	if x != nil {
+		return x.Places
+	}
+	return nil
+}
+
+func (x *CasesInReply) GetUnplaced() []string {
+	if x != nil {
+		return x.Unplaced
+	}
+	return nil
+}
+
+func (x *CasesInReply) GetPlaced() bool {
+	if x != nil {
+		return x.Placed
+	}
+	return false
 }
 
 func (x *CasesInReply) GetAlone() bool {
@@ -1970,7 +2024,7 @@ var File_internal_protocol_api_cases_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_cases_proto_rawDesc = "" +
 	"\n" +
-	"!internal/protocol/api/cases.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\x1a#internal/protocol/api/catalog.proto\x1a\"internal/protocol/api/caller.proto\x1a\"internal/protocol/api/ticket.proto\"\xa3\x06\n" +
+	"!internal/protocol/api/cases.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\x1a#internal/protocol/api/catalog.proto\x1a\"internal/protocol/api/caller.proto\x1a\"internal/protocol/api/ticket.proto\"\xc0\x06\n" +
 	"\x04Case\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\tR\treference\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\fR\x05paths\x12\x18\n" +
@@ -1998,7 +2052,8 @@ const file_internal_protocol_api_cases_proto_rawDesc = "" +
 	"\ttentative\x18\xb5\x01 \x01(\x06R\ttentative\x12 \n" +
 	"\vneeds_paths\x18\xe6\x01 \x01(\bR\n" +
 	"needsPaths\x12\x17\n" +
-	"\x06cutoff\x18\x90\x03 \x01(\x03R\x06cutoff\"\x83\x01\n" +
+	"\x06cutoff\x18\x90\x03 \x01(\x03R\x06cutoff\x12\x1b\n" +
+	"\barchives\x18\xc4\x13 \x03(\tR\barchives\"\xa0\x01\n" +
 	"\aOpening\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12!\n" +
 	"\fsealed_paths\x18\x02 \x01(\fR\vsealedPaths\x12\x1f\n" +
@@ -2006,7 +2061,8 @@ const file_internal_protocol_api_cases_proto_rawDesc = "" +
 	"reinstated\x18\xe6\x01 \x01(\fR\n" +
 	"reinstated\x12\x1e\n" +
 	"\n" +
-	"and_others\x18\xa4\x03 \x01(\bR\tandOthers\"\xfc\x01\n" +
+	"and_others\x18\xa4\x03 \x01(\bR\tandOthers\x12\x1b\n" +
+	"\bimported\x18\xc4\x13 \x01(\bR\bimported\"\xfc\x01\n" +
 	"\x04Link\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x1a\n" +
@@ -2085,14 +2141,18 @@ const file_internal_protocol_api_cases_proto_rawDesc = "" +
 	"\x05paths\x18\x03 \x03(\fR\x05paths\x12.\n" +
 	"\x06caller\x18\xa0\x01 \x01(\v2\x15.lockvault.api.CallerR\x06caller\x12)\n" +
 	"\x05links\x18\x05 \x03(\v2\x13.lockvault.api.LinkR\x05links\x12.\n" +
-	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticketJ\x04\b\x02\x10\x03J\x04\b\x04\x10\x05\">\n" +
+	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticketJ\x04\b\x02\x10\x03J\x04\b\x04\x10\x05\"W\n" +
 	"\x0eCasesInRequest\x12\x16\n" +
 	"\x06backup\x18\x01 \x01(\fR\x06backup\x12\x14\n" +
-	"\x05paths\x18\x02 \x03(\fR\x05paths\"D\n" +
+	"\x05paths\x18\x02 \x03(\fR\x05paths\x12\x17\n" +
+	"\x06places\x18\xc4\x13 \x01(\bR\x06places\"\x93\x01\n" +
 	"\fCasesInReply\x12\x1e\n" +
 	"\n" +
 	"references\x18\x01 \x03(\tR\n" +
-	"references\x12\x14\n" +
+	"references\x12\x17\n" +
+	"\x06places\x18\xc4\x13 \x03(\fR\x06places\x12\x1b\n" +
+	"\bunplaced\x18\xc5\x13 \x03(\tR\bunplaced\x12\x17\n" +
+	"\x06placed\x18\xc6\x13 \x01(\bR\x06placed\x12\x14\n" +
 	"\x05alone\x18n \x01(\bR\x05alone\"\xba\x01\n" +
 	"\vFindRequest\x12\x16\n" +
 	"\x06backup\x18\x01 \x01(\fR\x06backup\x12\x18\n" +

@@ -92,7 +92,9 @@ type BeginRequest struct {
 	// The backup can be read only once, so it must hear now which chunks of its parent are unreadable (level 3).
 	Stream bool `protobuf:"varint,920,opt,name=stream,proto3" json:"stream,omitempty"`
 	// The client knows of a later cell for the source, and has found that it stays in this one (level 3).
-	Stays         bool `protobuf:"varint,960,opt,name=stays,proto3" json:"stays,omitempty"`
+	Stays bool `protobuf:"varint,960,opt,name=stays,proto3" json:"stays,omitempty"`
+	// Level 4: the origin of the Past that the commit will have. The upload's ID derives from it.
+	Origin        []byte `protobuf:"bytes,2500,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -202,6 +204,13 @@ func (x *BeginRequest) GetStays() bool {
 		return x.Stays
 	}
 	return false
+}
+
+func (x *BeginRequest) GetOrigin() []byte {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
 }
 
 type BeginReply struct {
@@ -731,7 +740,9 @@ type CommitRequest struct {
 	Deserted [][]byte `protobuf:"bytes,820,rep,name=deserted,proto3" json:"deserted,omitempty"`
 	// Commit only if the source has no backup of this stream's name. If it has one with the same
 	// bytes, the reply names that, and the upload stays open. With other bytes it fails as Locked.
-	Once          bool    `protobuf:"varint,210,opt,name=once,proto3" json:"once,omitempty"`
+	Once bool `protobuf:"varint,210,opt,name=once,proto3" json:"once,omitempty"`
+	// Level 4: the backup comes from an archive, or from another tool's history.
+	Past          *Past   `protobuf:"bytes,2500,opt,name=past,proto3" json:"past,omitempty"`
 	Ticket        *Ticket `protobuf:"bytes,150,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -821,6 +832,13 @@ func (x *CommitRequest) GetOnce() bool {
 		return x.Once
 	}
 	return false
+}
+
+func (x *CommitRequest) GetPast() *Past {
+	if x != nil {
+		return x.Past
+	}
+	return nil
 }
 
 func (x *CommitRequest) GetTicket() *Ticket {
@@ -1168,7 +1186,7 @@ var File_internal_protocol_api_upload_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_upload_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/protocol/api/upload.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\x1a\"internal/protocol/api/ticket.proto\"\xdc\x02\n" +
+	"\"internal/protocol/api/upload.proto\x12\rlockvault.api\x1a#internal/protocol/api/archive.proto\x1a\"internal/protocol/api/backup.proto\x1a\"internal/protocol/api/ticket.proto\"\xf5\x02\n" +
 	"\fBeginRequest\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x1b\n" +
 	"\tno_parent\x18\x02 \x01(\bR\bnoParent\x12'\n" +
@@ -1180,7 +1198,8 @@ const file_internal_protocol_api_upload_proto_rawDesc = "" +
 	"\x04park\x18\xcc\x03 \x01(\bR\x04park\x122\n" +
 	"\aoutline\x18\xb4\x06 \x01(\v2\x17.lockvault.api.ManifestR\aoutline\x12\x17\n" +
 	"\x06stream\x18\x98\a \x01(\bR\x06stream\x12\x15\n" +
-	"\x05stays\x18\xc0\a \x01(\bR\x05stays\"\x8a\x04\n" +
+	"\x05stays\x18\xc0\a \x01(\bR\x05stays\x12\x17\n" +
+	"\x06origin\x18\xc4\x13 \x01(\fR\x06origin\"\x8a\x04\n" +
 	"\n" +
 	"BeginReply\x12\x16\n" +
 	"\x06upload\x18\x01 \x01(\fR\x06upload\x12\x16\n" +
@@ -1229,7 +1248,7 @@ const file_internal_protocol_api_upload_proto_rawDesc = "" +
 	"\x06grants\x18\x03 \x03(\fR\x06grants\"9\n" +
 	"\n" +
 	"RenewReply\x12+\n" +
-	"\x11checkpoint_wanted\x18\x01 \x01(\bR\x10checkpointWanted\"\xbe\x02\n" +
+	"\x11checkpoint_wanted\x18\x01 \x01(\bR\x10checkpointWanted\"\xe8\x02\n" +
 	"\rCommitRequest\x12\x16\n" +
 	"\x06upload\x18\x01 \x01(\fR\x06upload\x12\x16\n" +
 	"\x06grants\x18\x02 \x03(\fR\x06grants\x123\n" +
@@ -1242,7 +1261,8 @@ const file_internal_protocol_api_upload_proto_rawDesc = "" +
 	"\vallow_empty\x18\x06 \x01(\bR\n" +
 	"allowEmpty\x12\x1b\n" +
 	"\bdeserted\x18\xb4\x06 \x03(\fR\bdeserted\x12\x13\n" +
-	"\x04once\x18\xd2\x01 \x01(\bR\x04once\x12.\n" +
+	"\x04once\x18\xd2\x01 \x01(\bR\x04once\x12(\n" +
+	"\x04past\x18\xc4\x13 \x01(\v2\x13.lockvault.api.PastR\x04past\x12.\n" +
 	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticketJ\x04\b\a\x10\b\"\x80\x02\n" +
 	"\vCommitReply\x12-\n" +
 	"\x06backup\x18\x01 \x01(\v2\x15.lockvault.api.BackupR\x06backup\x12\x1f\n" +
@@ -1318,7 +1338,8 @@ var file_internal_protocol_api_upload_proto_goTypes = []any{
 	(*Manifest)(nil),      // 15: lockvault.api.Manifest
 	(*Ticket)(nil),        // 16: lockvault.api.Ticket
 	(*Coverage)(nil),      // 17: lockvault.api.Coverage
-	(*Backup)(nil),        // 18: lockvault.api.Backup
+	(*Past)(nil),          // 18: lockvault.api.Past
+	(*Backup)(nil),        // 19: lockvault.api.Backup
 }
 var file_internal_protocol_api_upload_proto_depIdxs = []int32{
 	14, // 0: lockvault.api.BeginRequest.keep:type_name -> lockvault.api.Span
@@ -1329,18 +1350,19 @@ var file_internal_protocol_api_upload_proto_depIdxs = []int32{
 	0,  // 5: lockvault.api.BeginReply.load:type_name -> lockvault.api.EntryLoad
 	17, // 6: lockvault.api.BeginReply.series_mounts:type_name -> lockvault.api.Coverage
 	15, // 7: lockvault.api.CommitRequest.manifest:type_name -> lockvault.api.Manifest
-	16, // 8: lockvault.api.CommitRequest.ticket:type_name -> lockvault.api.Ticket
-	18, // 9: lockvault.api.CommitReply.backup:type_name -> lockvault.api.Backup
-	1,  // 10: lockvault.api.SaveRequest.begin:type_name -> lockvault.api.BeginRequest
-	5,  // 11: lockvault.api.SaveRequest.chunks:type_name -> lockvault.api.PutRequest
-	15, // 12: lockvault.api.SaveRequest.manifest:type_name -> lockvault.api.Manifest
-	16, // 13: lockvault.api.SaveRequest.ticket:type_name -> lockvault.api.Ticket
-	1,  // 14: lockvault.api.AbortRequest.unanswered:type_name -> lockvault.api.BeginRequest
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	18, // 8: lockvault.api.CommitRequest.past:type_name -> lockvault.api.Past
+	16, // 9: lockvault.api.CommitRequest.ticket:type_name -> lockvault.api.Ticket
+	19, // 10: lockvault.api.CommitReply.backup:type_name -> lockvault.api.Backup
+	1,  // 11: lockvault.api.SaveRequest.begin:type_name -> lockvault.api.BeginRequest
+	5,  // 12: lockvault.api.SaveRequest.chunks:type_name -> lockvault.api.PutRequest
+	15, // 13: lockvault.api.SaveRequest.manifest:type_name -> lockvault.api.Manifest
+	16, // 14: lockvault.api.SaveRequest.ticket:type_name -> lockvault.api.Ticket
+	1,  // 15: lockvault.api.AbortRequest.unanswered:type_name -> lockvault.api.BeginRequest
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_api_upload_proto_init() }
@@ -1348,6 +1370,7 @@ func file_internal_protocol_api_upload_proto_init() {
 	if File_internal_protocol_api_upload_proto != nil {
 		return
 	}
+	file_internal_protocol_api_archive_proto_init()
 	file_internal_protocol_api_backup_proto_init()
 	file_internal_protocol_api_ticket_proto_init()
 	file_internal_protocol_api_upload_proto_msgTypes[4].OneofWrappers = []any{}

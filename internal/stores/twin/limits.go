@@ -60,6 +60,9 @@ func (s *Service) checkBegin(from *vault.Identity, request *api.BeginRequest) er
 	if !from.Owns(request.Source) {
 		return vault.Errorf(vault.Denied, "this credential may not back up source %q", request.Source)
 	}
+	if len(request.Origin) > 0 && !from.Has(api.Custodians) {
+		return vault.Errorf(vault.Denied, "only an administrator or a compliance officer can date a backup")
+	}
 	if _, err := spanLength("retention", request.Keep); err != nil {
 		return err
 	}

@@ -82,6 +82,9 @@ func (s *Service) HoldsAreDistinct() bool { return s.config.Peers.Map().Level() 
 
 // checkOfficersHold refuses the one name under which a hold on a backup would not be the officer's own.
 func checkOfficersHold(name string) error {
+	if api.HasReservedName(name) {
+		return vault.Errorf(vault.Invalid, "names that start with %q are for archives' holds: choose another", api.ArchiveHoldPrefix)
+	}
 	if name == api.ObjectHold {
 		return vault.Errorf(vault.Invalid, "S3 keys can lift a hold named %q: choose another name", name)
 	}

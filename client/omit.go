@@ -1,0 +1,46 @@
+package client
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/client/remote"
+	"github.com/lockvault/lockvault/internal/client/snapshot"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+)
+
+// omit has a snapshot leave out what the options ask. If the cases' paths cannot be had, it fails rather than bring them back.
+func (c *Client) omit(ctx context.Context, s *snapshot.Snapshot, options ReadOptions) error {
+	if !options.WithoutCases {
+		return s.Omit(options.Exclude, nil)
+	}
+	request := &api.CasesInRequest{Backup: s.Backup.Id, Paths: cleanPaths(options.Paths), Places: true}
+	reply, err := api.CasesIn.Call(ctx, c.routeTo(s.ID()).With(remote.Query), request)
+	switch {
+	case err != nil:
+		return fmt.Errorf("look for the erasure requests' files in backup %s: %w", s.ID(), err)
+	case !reply.Placed:
+		return vault.Errorf(Unavailable, "the node that answered is too old to say which files the erasure requests cover")
+	case len(reply.Unplaced) > 0:
+		return vault.Errorf(Failed, "nothing was restored, since it cannot be told which files of backup %s the erasure requests %q cover: "+
+			`ask the compliance officer, who sees why in "case show", and use --exclude`, s.ID(), reply.Unplaced)
+	}
+	var places []string
+	for _, place := range reply.Places {
+		places = append(places, string(place))
+	}
+	if err := s.Omit(options.Exclude, places); err != nil || options.LeftOut == nil {
+		return err
+	}
+	selection, err := s.Select(options.Paths...)
+	if err != nil {
+		return s.Finish(err)
+	}
+	files, err := s.FilesAtOmittedPlaces(selection)
+	if err != nil {
+		return s.Finish(err)
+	}
+	options.LeftOut(files, reply.References)
+	return nil
+}

@@ -1,0 +1,164 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"runtime"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/refset"
+)
+
+// verifyBytes is about how much one step of a verification reads.
+const verifyBytes = 8 << 20
+
+// Findings is what Verify has found.
+type Findings struct {
+	Files, Bytes, Backups uint64
+	// Problems has the first of each damaged file, in words that name it.
+	Problems []string
+	// Damaged are the backups that cannot be restored whole. The others can.
+	Damaged []vault.BackupID
+}
+
+// verifier is one run of Verify.
+type verifier struct {
+	*Reader
+	progress func(done, total uint64)
+	total    uint64
+
+	mu sync.Mutex // guards the rest, and progress
+	Findings
+	rotten refset.Set
+}
+
+// Verify reads every byte of every file, and checks that each backup has all of its chunks. progress may be nil.
+// It fails only if it is stopped.
+func (r *Reader) Verify(ctx context.Context, progress func(done, total uint64)) (*Findings, error) {
+	v := &verifier{Reader: r, progress: progress, rotten: refset.Set{}}
+	for _, f := range r.Index.Data {
+		v.total += f.Size
+	}
+	for _, name := range indexNames {
+		other, err := openIndex(r.dir, name, r.key)
+		if err == nil && !bytes.Equal(other.Seal.Archive.Digest, r.Seal.Archive.Digest) {
+			err = damaged(name, errSwapped)
+		}
+		v.checked(err)
+	}
+	for n := range r.Index.Catalogs {
+		for _, name := range catalogNames(n) {
+			_, err := r.readCatalog(n, name)
+			v.checked(err)
+		}
+	}
+	var files errgroup.Group
+	files.SetLimit(min(runtime.GOMAXPROCS(0), maxLanes))
+	for n := range r.Index.Data {
+		files.Go(func() error {
+			v.checked(v.checkData(ctx, n))
+			return nil
+		})
+	}
+	_ = files.Wait() // all is in the findings
+	v.checkBackups(ctx)
+	slices.Sort(v.Problems)
+	return &v.Findings, context.Cause(ctx)
+}
+
+func (v *verifier) checked(problem error) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.Files++; problem != nil {
+		v.Problems = append(v.Problems, problem.Error())
+	}
+}
+
+// checkData notes which of a file's chunks are rotten, and returns the first problem.
+func (v *verifier) checkData(ctx context.Context, n int) (first error) {
+	f, err := v.shelf.open(n)
+	if err != nil {
+		return err
+	}
+	var refs []vault.Ref
+	var size, read uint64
+	for page := 0; page < len(f.pages) && ctx.Err() == nil; page++ {
+		rows, err := v.shelf.rows(f, page)
+		if err != nil {
+			return err
+		}
+		for i, r := range rows {
+			refs, size = append(refs, r.ref), size+uint64(r.length)
+			if size < verifyBytes && i < len(rows)-1 {
+				continue
+			}
+			if err := v.checkChunks(ctx, refs, size); first == nil {
+				first = err
+			}
+			refs, size, read = refs[:0], 0, read+size
+		}
+	}
+	_ = v.checkChunks(ctx, nil, v.Index.Data[n].Size-read) // the table and age's own bytes
+	return first
+}
+
+func (v *verifier) checkChunks(ctx context.Context, refs []vault.Ref, size uint64) (first error) {
+	_, lost, buffers := v.shelf.Read(ctx, refs)
+	for _, buffer := range buffers {
+		buffer.Release()
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for i, err := range slices.Backward(lost) {
+		if err != nil {
+			first = err
+			v.rotten.Add(refs[i])
+		}
+	}
+	if v.Bytes += size; v.progress != nil {
+		v.progress(v.Bytes, v.total)
+	}
+	return first
+}
+
+// checkBackups walks each tree, and looks its chunks up.
+func (v *verifier) checkBackups(ctx context.Context) {
+	var sound walker
+	filesAreSound := len(v.Problems) == 0
+	for e, err := range v.Entries() {
+		if err != nil || ctx.Err() != nil { // both of that catalog's files are among the problems
+			continue
+		}
+		v.Backups++
+		if err = v.checkBackup(ctx, e, &sound); err != nil {
+			v.Damaged = append(v.Damaged, e.ID())
+		}
+		if err != nil && filesAreSound {
+			v.Problems, filesAreSound = append(v.Problems, err.Error()), false
+		}
+	}
+}
+
+func (v *verifier) checkBackup(ctx context.Context, e *Entry, sound *walker) error {
+	s, err := v.Snapshot(ctx, e)
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	root, fetch := s.Root()
+	return sound.walk(ctx, []vault.Pointer{root}, fetch, func(pointers []vault.Pointer) error {
+		for _, p := range pointers {
+			if _, _, err := v.shelf.locate(p.Ref); err != nil {
+				return err
+			}
+			if v.rotten.Has(p.Ref) {
+				return errRotten
+			}
+		}
+		return nil
+	}, 0)
+}
