@@ -82,11 +82,8 @@ func (c *Client) ImportArchive(ctx context.Context, from *ArchiveFolder, options
 	if err = i.run(ctx); err == nil {
 		begun, err = c.changeArchive(ctx, api.ImportArchive, &api.ArchiveChange{Step: api.ArchiveChange_FINISH, Archive: begun.Archive})
 	}
-	if vault.Transient(err) {
-		err = vault.Rekind(Unknown, err) // much may have changed
-	}
 	if err != nil {
-		return nil, fmt.Errorf("%w; the import of archive %q is unfinished: repeat the command", err, name)
+		return nil, fmt.Errorf("%w; the import of archive %q is unfinished: repeat the command", midway(err), name)
 	}
 	if i.Archive = archiveOf(begun.Archive); i.firstRefusal != nil {
 		return &i.ImportedArchive, fmt.Errorf("%d of the archive's %d backups are in the cluster: %w", len(i.Added)+len(i.Present), from.Backups, i.firstRefusal)
@@ -176,6 +173,11 @@ func (i *importing) add(ctx context.Context, e *archive.Entry, past *api.Past) (
 		Once: past.Independent && !past.Clashes && copied.Cell == nil,
 	})
 	switch {
+	case KindOf(err) == Failed: // an earlier try's commit may have been under way
+		if id, absent := i.adopt(ctx, past, nil); absent == nil {
+			return id, false, nil
+		}
+		return BackupID{}, false, err
 	case err != nil:
 		return BackupID{}, false, err
 	case made.AlreadySaved:

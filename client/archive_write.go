@@ -109,7 +109,7 @@ func (c *Client) WriteArchive(ctx context.Context, name, dir string, options Arc
 	if err := w.run(ctx); KindOf(err) == Locked { // no hold stands for these files, so they must not stay
 		return nil, errors.Join(fmt.Errorf("%w, so what was written here has been removed", err), w.writer.Discard())
 	} else if err != nil {
-		return nil, fmt.Errorf(`%w; archive %q is unfinished and may hold backups: repeat the command, or retire it`, withKind(err), name)
+		return nil, fmt.Errorf(`%w; archive %q is unfinished and may hold backups: repeat the command, or retire it`, midway(withKind(err)), name)
 	}
 	w.Archive = archiveOf(w.record)
 	return &w.WrittenArchive, withKind(w.writer.Tidy())
@@ -145,7 +145,7 @@ func (w *writing) run(ctx context.Context) error {
 	written := &api.Archive{Name: w.record.Name, Round: w.record.Round, Digest: digest, Backups: uint64(len(w.IDs))}
 	signed, err := w.changeArchive(ctx, api.WriteArchive, &api.ArchiveChange{Step: api.ArchiveChange_SIGN, Archive: written})
 	if err != nil {
-		return vault.NoEffect(err)
+		return err
 	}
 	if signed.Seal.Authorities, err = w.config.Trust.MarshalText(); err != nil {
 		return err

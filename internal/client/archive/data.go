@@ -40,7 +40,9 @@ const (
 	readsAtOnce, keptReaders = 16, 1024
 )
 
-func fileBytes(n int) int { return min(firstFileBytes<<min(n/filesPerSize, 8), maxFileBytes) }
+func (w *Writer) fileBytes(n int) int {
+	return min(w.firstFileBytes<<min(n/filesPerSize, 4), maxFileBytes)
+}
 
 // copier writes the data files.
 type copier struct {
@@ -76,7 +78,7 @@ func (w *Writer) writeData(ctx context.Context) ([]*DataFile, error) {
 		if err != nil || ctx.Err() != nil {
 			break
 		}
-		if plan, size = append(plan, next), size+next.size(); size >= fileBytes(files) || len(plan) == maxFileChunks {
+		if plan, size = append(plan, next), size+next.size(); size >= w.fileBytes(files) || len(plan) == maxFileChunks {
 			start()
 		}
 	}

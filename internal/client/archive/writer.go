@@ -39,14 +39,15 @@ type Writer struct {
 	// Index needs its buckets and holds before Copy ends.
 	Index Index
 
-	dir       string
-	id        []byte
-	recipient *Recipient
-	lock      *flock.Flock
-	walker    walker
-	sorter    sorter
-	catalog   Catalog
-	pending   int // the bytes of that
+	dir            string
+	firstFileBytes int
+	id             []byte
+	recipient      *Recipient
+	lock           *flock.Flock
+	walker         walker
+	sorter         sorter
+	catalog        Catalog
+	pending        int // the bytes of that
 }
 
 // CheckFolder makes dir if need be, and refuses one that no writing could begin or resume in.
@@ -67,7 +68,7 @@ func CheckFolder(dir string) (isEmpty bool, _ error) {
 
 // NewWriter begins or resumes the archive with an ID, in a folder that has passed CheckFolder. Close it.
 func NewWriter(dir string, id []byte, recipient *Recipient) (_ *Writer, err error) {
-	w := &Writer{dir: dir, id: id, recipient: recipient}
+	w := &Writer{dir: dir, id: id, recipient: recipient, firstFileBytes: firstFileBytes}
 	w.sorter = sorter{limit: runWants, create: func() (*os.File, error) {
 		return os.OpenFile(w.aside(sortFile), os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
 	}}

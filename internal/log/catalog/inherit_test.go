@@ -13,7 +13,7 @@ var (
 	inheritedFields = []protoreflect.Name{
 		"source", "created", "order", "incomplete", "keep", "open_ended", "shrunk_from", "churn", "timing", "series",
 		"independent", "unparked", "clashes", "tracked", "compared_with", "placing", "rejudged", "suspect", "strand",
-		"filters", "read_filters", "read_series", "gaps", "lacks", "has_mounts", "job", "series_rest", "named_day", "identified", "once", "place", "doubtful",
+		"filters", "read_filters", "read_series", "gaps", "lacks", "has_mounts", "job", "series_rest", "named_day", "identified", "once", "place", "doubtful", "imported",
 	}
 	droppedFields = []protoreflect.Name{
 		// The copy has its own contents.
