@@ -179,7 +179,7 @@ func TestR31_DamageIsNamedAndSparesTheOtherBackups(t *testing.T) {
 		"cut":               func(_ string, raw []byte) []byte { return raw[:len(raw)-1] },
 		"grown":             func(_ string, raw []byte) []byte { return append(raw, 0) },
 		"rotten at its top": func(_ string, raw []byte) []byte { raw[40] ^= 1; return raw },
-		"rotten within":     func(_ string, raw []byte) []byte { raw[len(raw)/3] ^= 1; return raw },
+		"rotten within":     func(_ string, raw []byte) []byte { raw[len(raw)*2/3] ^= 1; return raw },
 		"rotten at its end": func(_ string, raw []byte) []byte { raw[len(raw)-1] ^= 1; return raw },
 		"another archive's": func(name string, _ []byte) []byte { return read(t, foreign, name) },
 		"another file": func(name string, _ []byte) []byte {

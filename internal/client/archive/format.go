@@ -61,7 +61,7 @@ const maxKeyBytes = 64 << 10
 
 // GenerateKey writes a new private key to path, and its public key beside it. It replaces no file.
 func GenerateKey(path string) (*Recipient, error) {
-	identity, err := age.GenerateX25519Identity()
+	identity, err := age.GenerateHybridIdentity() // post-quantum, since a tape may be kept for decades
 	if err != nil {
 		return nil, err
 	}
@@ -110,6 +110,7 @@ func ReadRecipient(path string) (*Recipient, error) {
 		}
 	}
 	if len(lines) == 1 {
+		//nolint:staticcheck // a hospital may have such a key already
 		if key, err := age.ParseX25519Recipient(lines[0]); err == nil {
 			return &Recipient{key, api.Fingerprint([]byte(key.String()))}, nil
 		}

@@ -347,6 +347,7 @@ func (r *run) commit(manifest *api.Manifest, plain []byte, ref vault.Ref) (*api.
 		r.sender.count(len(plain), len(request.SealedRoot))
 	}
 	manifest.Root = root.Append(nil)
+	r.bringPast(request)
 	return r.upload.commit(r.interrupt, request)
 }
 
