@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/protocol/site"
 )
 
 // TwoCells is a cluster of two cells a site, with a source whose backups go to the second.
@@ -20,7 +21,12 @@ type TwoCells struct {
 
 // WithTwoCells runs a test in simulated time.
 func WithTwoCells(t *testing.T, test func(*testing.T, TwoCells)) {
-	WithSteered(t, 2, func(t *testing.T, s *Steered) {
+	WithTwoCellsMap(t, func(*site.Map) {}, test)
+}
+
+// WithTwoCellsMap is WithTwoCells with a change to the first map.
+func WithTwoCellsMap(t *testing.T, change func(*site.Map), test func(*testing.T, TwoCells)) {
+	WithSteeredMap(t, 2, change, func(t *testing.T, s *Steered) {
 		c := TwoCells{Steered: s, Admin: s.Client("")}
 		for _, m := range s.Machines {
 			if m.Config.Self().Cell == 0 {

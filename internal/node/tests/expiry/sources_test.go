@@ -82,7 +82,7 @@ func TestAGlobForSourcesIsFollowedOrRefused(t *testing.T) {
 }
 
 func TestAQuotaCountsEveryCellOfASplitSource(t *testing.T) {
-	nodetest.WithTwoCells(t, func(t *testing.T, c nodetest.TwoCells) {
+	nodetest.WithTwoCellsMap(t, madeByAnOldRelease, func(t *testing.T, c nodetest.TwoCells) {
 		ctx, early, options := t.Context(), clientOfOneCell(c.Steered), client.BackupOptions{Source: c.Source}
 		defer early.Close()
 		first, err := early.Backup(ctx, nodetest.Noise(1, 300<<10), options)
