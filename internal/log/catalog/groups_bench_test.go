@@ -20,16 +20,21 @@ import (
 func (w *world) saveGroup(sources []int) {
 	p := w.newParty(len(sources))
 	open, commit := p.opening(), p.committing()
+	open.GetOpenGroup().ByLine = true
 	wrap := &Wrap{Secret: p.secret(), Nodes: []uint32{1, 2, 3, 4, 5, 6}, Wrapped: make([]byte, 60)}
 	for i, member := range open.GetOpenGroup().Members {
 		member.Source = fmt.Sprint("laptop-1-", sources[i])
-		member.Parent = Newest(w.at(east), member.Source).GetId()
+		last := Newest(w.at(east), member.Source)
+		member.Parent = last.GetId()
 		b := &Backup{
 			Source: member.Source, Created: w.date, Files: 30, LogicalBytes: 50_000, Wraps: []*Wrap{wrap, wrap},
-			SealedManifest: make([]byte, 120), Indexed: true, Timing: &api.Timing{Took: 20},
+			SealedManifest: make([]byte, 120), Indexed: true, Timing: &api.Timing{Took: 20}, Keep: NewPeriod(w.date, &api.Span{Years: 1}),
+			Tracked: true, Identified: true, Series: uint32(1 + sources[i]), SeriesRest: make([]byte, 12), ComparedWith: last.GetOrder(),
+			Place: &api.LinePlace{Began: w.date, Previous: last.GetCreated()}, Churn: &api.Churn{NewBytes: 9000, ChangedFiles: 3, Turn: 1},
 		}
 		members := &commit.GetCommitGroup().Members
-		*members = append(*members, &GroupCommit{Place: uint32(i), Commit: &Commit{Backup: b, Refs: &Parts{Last: refsOf(1, 2, 3, 4, 5).Encode()}}})
+		record := &Commit{Backup: b, Refs: &Parts{Last: refsOf(1, 2, 3, 4, 5).Encode()}, Waived: uint32(AnyName | NoQuota)}
+		*members = append(*members, &GroupCommit{Place: uint32(i), Commit: record})
 	}
 	w.do(east, open)
 	w.do(west, open)
