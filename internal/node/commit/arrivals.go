@@ -7,19 +7,24 @@ import (
 
 // A rush is many machines that each save once, and gain nothing from an answer that comes a little sooner.
 // A few sources that save one backup after another make none, however fast they are: a wait would only slow them.
+// A rush shows in two ways. Many sources have said Hello and are still reading, or many have lately come, and keep coming.
 
 const (
-	// There is a rush if rushSources different sources have come within rushSpan.
+	// There is a rush while rushReaders sources are reading. One counts as reading for one or two rushSpans after its Hello.
+	rushReaders = 8
+	// There is also one if rushSources different sources have come within rushSpan.
 	rushSources = 16
 	rushSpan    = 2 * time.Second
-	// A rush has paused if nobody has come for quietGaps of its mean gaps, or for leastQuiet if that is longer.
+	// That has paused if nobody has come for quietGaps of its mean gaps, or for leastQuiet if that is longer.
 	quietGaps  = 4
 	leastQuiet = 10 * time.Millisecond
 	// A group of enoughMembers has spread its fixed cost thinly, and waits for no more.
 	enoughMembers = 64
+	// maxReaders bounds the sources that are remembered for each span.
+	maxReaders = 1 << 14
 )
 
-// arrivals tells from the members that have lately joined a queue whether more are about to.
+// arrivals tells whether more members are about to join a queue.
 type arrivals struct {
 	mu      sync.Mutex
 	waiting int
@@ -27,6 +32,9 @@ type arrivals struct {
 	// recent has the last different sources. next is the place of the oldest.
 	recent [rushSources]arrival
 	next   int
+	// reading has the sources that have said Hello since spanBegan, and those of the span before.
+	reading   [2]map[string]struct{}
+	spanBegan time.Time
 }
 
 type arrival struct {
@@ -34,11 +42,37 @@ type arrival struct {
 	at     time.Time
 }
 
+// expect notes a source that has begun to read.
+func (a *arrivals) expect(source string, now time.Time) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.forgetReaders(now)
+	if a.reading[0] == nil {
+		a.reading[0] = map[string]struct{}{}
+	}
+	delete(a.reading[1], source)
+	if len(a.reading[0]) < maxReaders {
+		a.reading[0][source] = struct{}{}
+	}
+}
+
+// forgetReaders drops those that have taken long. They may have died, or gone on as uploads.
+func (a *arrivals) forgetReaders(now time.Time) {
+	switch age := now.Sub(a.spanBegan); {
+	case age >= 2*rushSpan:
+		a.spanBegan, a.reading[0], a.reading[1] = now, nil, nil
+	case age >= rushSpan:
+		a.spanBegan, a.reading[0], a.reading[1] = a.spanBegan.Add(rushSpan), nil, a.reading[0]
+	}
+}
+
 func (a *arrivals) add(source string, now time.Time) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.waiting++
 	a.last = now
+	delete(a.reading[0], source)
+	delete(a.reading[1], source)
 	for _, earlier := range a.recent {
 		if earlier.source == source && now.Sub(earlier.at) < rushSpan {
 			return
@@ -54,16 +88,17 @@ func (a *arrivals) leave(count int) {
 	a.waiting -= count
 }
 
-// worthWaiting returns how long to wait for company before asking again. It is not positive if the group should leave.
-func (a *arrivals) worthWaiting(now time.Time) time.Duration {
+// worthWaiting reports whether the next group should wait for more members.
+func (a *arrivals) worthWaiting(now time.Time) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	oldest := a.recent[a.next].at
-	if now.Sub(oldest) > rushSpan || a.waiting >= enoughMembers {
-		return 0
+	if a.waiting >= enoughMembers {
+		return false
 	}
+	if a.forgetReaders(now); len(a.reading[0])+len(a.reading[1]) >= rushReaders {
+		return true
+	}
+	oldest := a.recent[a.next].at
 	gap := a.last.Sub(oldest) / rushSources
-	untilQuiet := max(quietGaps*gap, leastQuiet) - now.Sub(a.last)
-	untilEnough := max(time.Duration(enoughMembers-a.waiting)*gap/2, time.Millisecond)
-	return min(untilQuiet, untilEnough)
+	return now.Sub(oldest) <= rushSpan && now.Sub(a.last) < max(quietGaps*gap, leastQuiet)
 }

@@ -13,12 +13,15 @@ func TestAGroupWaitsForCompanyOnlyInARush(t *testing.T) {
 	for name, c := range map[string]struct {
 		backups, sources int
 		gap, since       time.Duration
-		gone             int
+		gone, hellos     int
 		waits            bool
 	}{
 		"a lone backup":                     {backups: 1, sources: 1},
 		"a few sources that save fast":      {backups: 50, sources: rushSources - 1, gap: time.Millisecond},
 		"many sources, far apart":           {backups: 50, sources: 50, gap: time.Second},
+		"many that still read":              {hellos: 1 + rushReaders, backups: 1, sources: 1, since: time.Second, waits: true},
+		"few that still read":               {hellos: rushReaders, backups: 1, sources: 1, since: time.Second},
+		"many that have read for long":      {hellos: 50, backups: 1, sources: 1, since: 2 * rushSpan},
 		"a rush":                            {backups: 20, sources: 20, gap: gap, since: gap, waits: true},
 		"a rush that has paused":            {backups: 20, sources: 20, gap: gap, since: quietGaps * gap},
 		"a rush with enough waiting":        {backups: enoughMembers, sources: 100, gap: gap},
@@ -26,11 +29,14 @@ func TestAGroupWaitsForCompanyOnlyInARush(t *testing.T) {
 		"a lone backup after a rush's last": {backups: 20, sources: 20, gap: gap, since: time.Minute},
 	} {
 		a, now := new(arrivals), time.Unix(1e9, 0)
+		for i := range c.hellos {
+			a.expect(strconv.Itoa(i), now)
+		}
 		for i := range c.backups {
 			now = now.Add(c.gap)
 			a.add(strconv.Itoa(i%c.sources), now)
 		}
 		a.leave(c.gone)
-		require.Equal(t, c.waits, a.worthWaiting(now.Add(c.since)) > 0, name)
+		require.Equal(t, c.waits, a.worthWaiting(now.Add(c.since)), name)
 	}
 }

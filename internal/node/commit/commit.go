@@ -6,6 +6,7 @@ package commit
 
 import (
 	"context"
+	"time"
 
 	"github.com/lockvault/lockvault/internal/base/clock"
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -73,6 +74,11 @@ func New(config Config) *Committer {
 	joinGroupCall.Handle(c.Server, c.groups.serveJoin)
 	nameCall.Handle(c.Server, c.serveName)
 	return c
+}
+
+// Expect says that a source has begun to read a backup, which will probably come as an unstored candidate.
+func (c *Committer) Expect(source string, alone bool) {
+	c.groupsIf(alone).arrivals.expect(source, time.Now())
 }
 
 // Commit makes a candidate a backup at both sites, or parks it at this one. If it returns an error

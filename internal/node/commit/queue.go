@@ -20,6 +20,7 @@ const (
 	slowRound = 10 * time.Millisecond
 	// longestGathering bounds how long a group is held back for company.
 	longestGathering = 500 * time.Millisecond
+	gatherPoll       = 5 * time.Millisecond
 	// A group that takes longestPreparation has outlasted all its deadlines, and must not hold up the later ones.
 	longestPreparation = 2 * time.Minute
 )
@@ -101,12 +102,8 @@ func (q *queue) gather(life context.Context, left time.Time) {
 	if time.Duration(q.roundTime.Load()) > slowRound {
 		pace.Sleep(life, longestGathering)
 	}
-	for {
-		wait := min(q.arrivals.worthWaiting(time.Now()), longestGathering-time.Since(left))
-		if wait <= 0 {
-			return
-		}
-		time.Sleep(wait)
+	for time.Since(left) < longestGathering && q.arrivals.worthWaiting(time.Now()) {
+		time.Sleep(gatherPoll)
 	}
 }
 

@@ -21,6 +21,7 @@ func (g *Gateway) hello(ctx context.Context, from *vault.Identity, request *api.
 	if err != nil {
 		return nil, err
 	}
+	g.Committer.Expect(request.Source, alone)
 	reply := &api.BeginReply{Upload: id[:], MapVersion: g.MapVersion(), MayStandIn: g.standIns.Allow(), Load: g.entryLoad.count()}
 	g.Log.View(func(state rsm.Reader) {
 		reply.CutOff, reply.Ticket = catalog.LastCutOff(state), g.Twin.TicketFor(state, id[:])
