@@ -76,6 +76,18 @@ func (s *Store) Unflushed() int { return int(s.current.Load().asOf) }
 // Save writes all that is published to disk, and may be tried again if it fails. Any goroutine
 // may call it: it takes writer, the owner's lock from Begin to Publish, for a moment.
 func (s *Store) Save(writer sync.Locker) error {
+	return s.SaveWith(func(freeze func()) {
+		writer.Lock()
+		defer writer.Unlock()
+		if s.Unflushed() > 0 {
+			freeze()
+		}
+	})
+}
+
+// SaveWith is Save for an owner with more to do. If there is anything to save, be it only the Point, prepare
+// calls freeze under the writer's lock. What it has frozen reaches the disk once it returns.
+func (s *Store) SaveWith(prepare func(freeze func())) error {
 	if !s.lockDisk() {
 		return s.whyEnded()
 	}
@@ -83,10 +95,6 @@ func (s *Store) Save(writer sync.Locker) error {
 	if err := s.flush(); err != nil {
 		return err
 	}
-	writer.Lock()
-	if s.Unflushed() > 0 {
-		s.freeze()
-	}
-	writer.Unlock()
+	prepare(s.freeze)
 	return s.flush()
 }

@@ -112,7 +112,7 @@ func (s *Service) tell(ctx context.Context, o op, rows []byte) error {
 			if got.status(i) != unreached {
 				continue
 			} else if o == opDrop {
-				s.noteMissed(here, row, noGap)
+				s.noteMissed(here, row, s.missedDrop())
 			} else {
 				s.noteMissed(here, row, gapOf(row, true))
 			}

@@ -2,7 +2,6 @@ package index
 
 import (
 	"context"
-	"maps"
 	"sync"
 	"time"
 
@@ -40,10 +39,7 @@ func (s *Service) countDuplicates() uint64 {
 	if s.store.duplicates.Load() == 0 {
 		return 0
 	}
-	s.store.mu.Lock()
-	count, contested := s.store.counts.duplicates, maps.Clone(s.store.contested)
-	s.store.mu.Unlock()
-
+	count, contested := s.store.contestedEntries()
 	unstored := s.unstoredCopies(contested)
 	for _, e := range contested {
 		lacking := 0

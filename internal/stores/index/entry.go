@@ -1,6 +1,7 @@
 package index
 
 import (
+	"crypto/subtle"
 	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -20,6 +21,22 @@ type entry struct {
 func (e entry) has(ref vault.Ref) bool { return e.winner == ref || slices.Contains(e.losers, ref) }
 
 func (e entry) isOnly(ref vault.Ref) bool { return e.winner == ref && len(e.losers) == 0 }
+
+func (e entry) count() int {
+	if e.winner.IsZero() {
+		return 0
+	}
+	return 1 + len(e.losers)
+}
+
+// toggle flips the bits of each ref in sum. After two entries, that leaves the one ref in which they differ.
+func (e entry) toggle(sum *[vault.RefSize]byte) {
+	var raw [vault.RefSize]byte
+	subtle.XORBytes(sum[:], sum[:], e.winner.Append(raw[:0]))
+	for _, ref := range e.losers {
+		subtle.XORBytes(sum[:], sum[:], ref.Append(raw[:0]))
+	}
+}
 
 // with adds a copy, which wins only if it is the first.
 func (e entry) with(ref vault.Ref) entry {

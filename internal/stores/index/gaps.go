@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"sync"
@@ -21,11 +22,27 @@ type gap struct {
 	since int64 // entries of packs made from then on, in Unix milliseconds
 	sole  bool  // the other site's copy may lack them too
 	kept  bool  // the node was only stopped in good order, and has all that it ever took
+	drops int64 // unless it is zero, drops are known to have been missed from then on
 }
 
 var noGap = gap{since: whole, kept: true}
 
-func (g gap) join(o gap) gap { return gap{min(g.since, o.since), g.sole || o.sole, g.kept && o.kept} }
+func (g gap) join(o gap) gap {
+	drops := min(cmp.Or(g.drops, o.drops), cmp.Or(o.drops, g.drops))
+	return gap{min(g.since, o.since), g.sole || o.sole, g.kept && o.kept, drops}
+}
+
+// anySince returns when the first change may have been missed, be it an entry or a drop.
+func (g gap) anySince() int64 { return min(g.since, cmp.Or(g.drops, whole)) }
+
+// missedDrop is the gap that a drop leaves by not arriving. Below format level 4, a nudge has no time for it.
+func (s *Service) missedDrop() gap {
+	missed := noGap
+	if s.followLevel(); s.store.keeps() {
+		missed.drops = s.clock.Now().UnixMilli()
+	}
+	return missed
+}
 
 // gaps is this node's own: the one that it is mending, and any that opened meanwhile.
 type gaps struct {

@@ -659,6 +659,216 @@ func (x *TableReply) GetIds() []byte {
 	return nil
 }
 
+// JournalRequest asks an owner for a page of its changes to the partitions in which it differs from the asker. Format level 4.
+type JournalRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Owner uint32                 `protobuf:"varint,1,opt,name=owner,proto3" json:"owner,omitempty"`
+	// In rising order.
+	Partitions []uint32 `protobuf:"varint,2,rep,packed,name=partitions,proto3" json:"partitions,omitempty"`
+	Digests    []uint64 `protobuf:"fixed64,3,rep,packed,name=digests,proto3" json:"digests,omitempty"`
+	// When the asker's gap began, and what its clock says now, in Unix milliseconds.
+	Since int64 `protobuf:"varint,4,opt,name=since,proto3" json:"since,omitempty"`
+	Now   int64 `protobuf:"varint,5,opt,name=now,proto3" json:"now,omitempty"`
+	// The page is up to limit changes, which end before this number. Zero asks for the newest.
+	Before        uint64 `protobuf:"varint,6,opt,name=before,proto3" json:"before,omitempty"`
+	Limit         uint32 `protobuf:"varint,7,opt,name=limit,proto3" json:"limit,omitempty"`
+	DropsOnly     bool   `protobuf:"varint,8,opt,name=drops_only,json=dropsOnly,proto3" json:"drops_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JournalRequest) Reset() {
+	*x = JournalRequest{}
+	mi := &file_internal_stores_index_index_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JournalRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JournalRequest) ProtoMessage() {}
+
+func (x *JournalRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_stores_index_index_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JournalRequest.ProtoReflect.Descriptor instead.
+func (*JournalRequest) Descriptor() ([]byte, []int) {
+	return file_internal_stores_index_index_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *JournalRequest) GetOwner() uint32 {
+	if x != nil {
+		return x.Owner
+	}
+	return 0
+}
+
+func (x *JournalRequest) GetPartitions() []uint32 {
+	if x != nil {
+		return x.Partitions
+	}
+	return nil
+}
+
+func (x *JournalRequest) GetDigests() []uint64 {
+	if x != nil {
+		return x.Digests
+	}
+	return nil
+}
+
+func (x *JournalRequest) GetSince() int64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *JournalRequest) GetNow() int64 {
+	if x != nil {
+		return x.Now
+	}
+	return 0
+}
+
+func (x *JournalRequest) GetBefore() uint64 {
+	if x != nil {
+		return x.Before
+	}
+	return 0
+}
+
+func (x *JournalRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *JournalRequest) GetDropsOnly() bool {
+	if x != nil {
+		return x.DropsOnly
+	}
+	return false
+}
+
+type JournalReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A name and a ref each.
+	Added   []byte `protobuf:"bytes,1,opt,name=added,proto3" json:"added,omitempty"`
+	Dropped []byte `protobuf:"bytes,2,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	// Of all the partitions that were asked about.
+	Digests []uint64 `protobuf:"fixed64,3,rep,packed,name=digests,proto3" json:"digests,omitempty"`
+	// For the next request, or zero after the last page.
+	Before uint64 `protobuf:"varint,4,opt,name=before,proto3" json:"before,omitempty"`
+	// The pages so far have every change since the gap began.
+	Covered bool `protobuf:"varint,5,opt,name=covered,proto3" json:"covered,omitempty"`
+	// As in PullReply.
+	WholeUntil int64 `protobuf:"varint,6,opt,name=whole_until,json=wholeUntil,proto3" json:"whole_until,omitempty"`
+	Kept       bool  `protobuf:"varint,7,opt,name=kept,proto3" json:"kept,omitempty"`
+	// The owner knows of nothing that it has yet to add or drop.
+	Settled       bool `protobuf:"varint,8,opt,name=settled,proto3" json:"settled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JournalReply) Reset() {
+	*x = JournalReply{}
+	mi := &file_internal_stores_index_index_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JournalReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JournalReply) ProtoMessage() {}
+
+func (x *JournalReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_stores_index_index_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JournalReply.ProtoReflect.Descriptor instead.
+func (*JournalReply) Descriptor() ([]byte, []int) {
+	return file_internal_stores_index_index_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *JournalReply) GetAdded() []byte {
+	if x != nil {
+		return x.Added
+	}
+	return nil
+}
+
+func (x *JournalReply) GetDropped() []byte {
+	if x != nil {
+		return x.Dropped
+	}
+	return nil
+}
+
+func (x *JournalReply) GetDigests() []uint64 {
+	if x != nil {
+		return x.Digests
+	}
+	return nil
+}
+
+func (x *JournalReply) GetBefore() uint64 {
+	if x != nil {
+		return x.Before
+	}
+	return 0
+}
+
+func (x *JournalReply) GetCovered() bool {
+	if x != nil {
+		return x.Covered
+	}
+	return false
+}
+
+func (x *JournalReply) GetWholeUntil() int64 {
+	if x != nil {
+		return x.WholeUntil
+	}
+	return 0
+}
+
+func (x *JournalReply) GetKept() bool {
+	if x != nil {
+		return x.Kept
+	}
+	return false
+}
+
+func (x *JournalReply) GetSettled() bool {
+	if x != nil {
+		return x.Settled
+	}
+	return false
+}
+
 var File_internal_stores_index_index_proto protoreflect.FileDescriptor
 
 const file_internal_stores_index_index_proto_rawDesc = "" +
@@ -705,7 +915,29 @@ const file_internal_stores_index_index_proto_rawDesc = "" +
 	"\rwinning_slots\x18\x02 \x01(\rR\fwinningSlots\"\x1e\n" +
 	"\n" +
 	"TableReply\x12\x10\n" +
-	"\x03ids\x18\x01 \x01(\fR\x03idsB6Z4github.com/lockvault/lockvault/internal/stores/indexb\x06proto3"
+	"\x03ids\x18\x01 \x01(\fR\x03ids\"\xd5\x01\n" +
+	"\x0eJournalRequest\x12\x14\n" +
+	"\x05owner\x18\x01 \x01(\rR\x05owner\x12\x1e\n" +
+	"\n" +
+	"partitions\x18\x02 \x03(\rR\n" +
+	"partitions\x12\x18\n" +
+	"\adigests\x18\x03 \x03(\x06R\adigests\x12\x14\n" +
+	"\x05since\x18\x04 \x01(\x03R\x05since\x12\x10\n" +
+	"\x03now\x18\x05 \x01(\x03R\x03now\x12\x16\n" +
+	"\x06before\x18\x06 \x01(\x04R\x06before\x12\x14\n" +
+	"\x05limit\x18\a \x01(\rR\x05limit\x12\x1d\n" +
+	"\n" +
+	"drops_only\x18\b \x01(\bR\tdropsOnly\"\xd9\x01\n" +
+	"\fJournalReply\x12\x14\n" +
+	"\x05added\x18\x01 \x01(\fR\x05added\x12\x18\n" +
+	"\adropped\x18\x02 \x01(\fR\adropped\x12\x18\n" +
+	"\adigests\x18\x03 \x03(\x06R\adigests\x12\x16\n" +
+	"\x06before\x18\x04 \x01(\x04R\x06before\x12\x18\n" +
+	"\acovered\x18\x05 \x01(\bR\acovered\x12\x1f\n" +
+	"\vwhole_until\x18\x06 \x01(\x03R\n" +
+	"wholeUntil\x12\x12\n" +
+	"\x04kept\x18\a \x01(\bR\x04kept\x12\x18\n" +
+	"\asettled\x18\b \x01(\bR\asettledB6Z4github.com/lockvault/lockvault/internal/stores/indexb\x06proto3"
 
 var (
 	file_internal_stores_index_index_proto_rawDescOnce sync.Once
@@ -719,7 +951,7 @@ func file_internal_stores_index_index_proto_rawDescGZIP() []byte {
 	return file_internal_stores_index_index_proto_rawDescData
 }
 
-var file_internal_stores_index_index_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_stores_index_index_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_stores_index_index_proto_goTypes = []any{
 	(*Rows)(nil),           // 0: lockvault.index.Rows
 	(*Answers)(nil),        // 1: lockvault.index.Answers
@@ -733,6 +965,8 @@ var file_internal_stores_index_index_proto_goTypes = []any{
 	(*RebuildReply)(nil),   // 9: lockvault.index.RebuildReply
 	(*TableRequest)(nil),   // 10: lockvault.index.TableRequest
 	(*TableReply)(nil),     // 11: lockvault.index.TableReply
+	(*JournalRequest)(nil), // 12: lockvault.index.JournalRequest
+	(*JournalReply)(nil),   // 13: lockvault.index.JournalReply
 }
 var file_internal_stores_index_index_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -753,7 +987,7 @@ func file_internal_stores_index_index_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_stores_index_index_proto_rawDesc), len(file_internal_stores_index_index_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

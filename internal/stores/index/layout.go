@@ -27,6 +27,8 @@ func partitionOf(id []byte) partition {
 	return partition(binary.BigEndian.Uint16(id) >> (16 - partitionBits))
 }
 
+func partitionAt(place uint64) partition { return partition(place / (round / partitions)) }
+
 // first returns the least key of the partition, and end the least key after it.
 func (p partition) first() []byte {
 	return binary.BigEndian.AppendUint16(nil, uint16(p)<<(16-partitionBits))
@@ -143,12 +145,12 @@ func (l *layout) gains(old *layout) bool {
 	return false
 }
 
-// counterparts groups this node's partitions by who owns them at the other site.
-func (l *layout) counterparts() map[vault.NodeID][]uint32 {
+// sharedWith groups this node's partitions by who owns them at a site, under its own layout or the other index's.
+func (l *layout) sharedWith(other *layout, at vault.Site) map[vault.NodeID][]uint32 {
 	shared := map[vault.NodeID][]uint32{}
 	for p, owned := range &l.owned {
 		if owned {
-			owner := l.owner(l.self.SiteID().Other(), partition(p))
+			owner := other.owner(at, partition(p))
 			shared[owner] = append(shared[owner], uint32(p))
 		}
 	}

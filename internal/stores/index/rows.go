@@ -17,8 +17,9 @@ const (
 	opReplace op = 3 // ID, ref, stale ref: for a hub, as opAdd, but beats the stale ref
 	opPrefer  op = 4 // ID, ref: wins if the entry has it
 	opDrop    op = 5 // ID, ref
-	opNudge   op = 6 // ID, time (8), sole (1): the owner of ID has missed changes since then
+	opNudge   op = 6 // ID, time (8), bits (1): the owner of ID has missed changes since then
 	opRecord  op = 7 // ID, ref, result (2): an offer has won, or is a second copy
+	opCopied  op = 8 // ID, ref: as opAdd, of a pack from the other site. Format level 4
 )
 
 const (
@@ -34,7 +35,7 @@ func (o op) rowBytes() int {
 	switch o {
 	case opLookup:
 		return idBytes
-	case opAdd, opPrefer, opDrop:
+	case opAdd, opPrefer, opDrop, opCopied:
 		return pairBytes
 	case opReplace:
 		return pairBytes + vault.RefSize
@@ -125,6 +126,17 @@ func (s *Service) apply(o op, rows []byte) answers {
 	if s.gaps.wholeUntil() != whole {
 		certainty = unsure
 	}
+	s.followLevel()
+	if o == opCopied && s.handedOver.Load() {
+		for i, row := range o.each(rows) {
+			if l.owned[partitionOf(row)] {
+				out.set(i, certainty, refIn(row), 0)
+			}
+		}
+		return out
+	} else if o == opCopied {
+		o = opAdd
+	}
 	touched := refset.Set{}
 	ordered := o.each(rows)
 	mostlyStored := o == opDrop || o == opAdd // other rows are mostly of new chunks, for which the disk is not read
@@ -150,6 +162,8 @@ func (s *Service) apply(o op, rows []byte) answers {
 			case t.writer != nil:
 				e = o.change(old, row, touched)
 				t.set(id, old, e)
+			case o == opNudge && gapIn(row).anySince() == whole: // drops were missed, and it does not say when
+				s.oweRound()
 			case o == opNudge:
 				s.gaps.open(gapIn(row))
 			case o == opAdd && !e.isOnly(refAt(row[idBytes:])):
@@ -168,8 +182,10 @@ func (s *Service) apply(o op, rows []byte) answers {
 	if o == opAdd { // a refill mostly brings what is here already, and must not hold up the records of new packs
 		_ = s.store.view(run)
 	}
-	buffered, _ := s.store.update(run)
-	s.recent.note(touched, o != opDrop)
+	buffered, _ := s.store.update(func(t txn) error {
+		defer s.recent.note(touched, o != opDrop)
+		return run(t)
+	})
 	if buffered >= flushEntries {
 		s.brimming.Ring()
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lockvault/lockvault/internal/base/clock"
 	"github.com/lockvault/lockvault/internal/base/folder"
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -22,8 +23,11 @@ const (
 	maxBuffered  = 2 * flushEntries
 )
 
-// closedSuffix names an empty file that is there only while a store that has lost nothing is closed.
-const closedSuffix = ".closed"
+const (
+	// closedSuffix names an empty file that is there only while a store that has lost nothing is closed.
+	closedSuffix  = ".closed"
+	journalSuffix = ".journal"
+)
 
 var errClosed = vault.Errorf(vault.Unavailable, "the index is closed")
 
@@ -38,11 +42,17 @@ type store struct {
 	flushing pace.Lock // held to flush, wipe or close
 	closed   bool
 
+	journal journal
+	keeping atomic.Bool // the format level allows a journal, and the summary's cache
+	summing pace.Lock
+
 	mu        sync.Mutex // the writer's
-	counts    summary
+	counts    *summary
+	noted     bool  // the summary needs a flush even if no entry has changed
+	now       int64 // when the update under way began
 	deletions int64 // since the last full compaction
 	value     []byte
-	// contested holds the entries that have losers.
+	// contested holds the entries that have losers, or as many as it may.
 	contested map[vault.ChunkID]entry
 
 	entries, duplicates atomic.Int64 // counts, for readers that must not wait
@@ -50,7 +60,9 @@ type store struct {
 
 // openStore also returns the time until which the disk was whole. stop gets an error after which the process must end.
 func openStore(fs vfs.FS, dir string, logger *slog.Logger, stop func(error)) (s *store, wholeUntil int64, err error) {
-	s = &store{dirty: pace.NewBell(), contested: map[vault.ChunkID]entry{}}
+	s = &store{dirty: pace.NewBell(), counts: parseSummary(nil), contested: map[vault.ChunkID]entry{}}
+	s.journal.fs, s.journal.dir, s.journal.clock = fs, dir+journalSuffix, &clock.Wall{}
+	s.journal.kept.horizon = never
 	s.config = lsm.Config{FS: fs, Dir: dir, Logger: logger, Format: &format, Hashes: true, OnFailure: stop, OnError: func(err error) {
 		if vault.KindOf(err) == vault.Damaged {
 			s.damaged(err)
@@ -69,14 +81,87 @@ func openStore(fs vfs.FS, dir string, logger *slog.Logger, stop func(error)) (s 
 
 func (s *store) open() error {
 	db, err := lsm.Open(s.config)
-	if err == nil {
-		s.use(db, summaryAt(db.Point()))
+	if err != nil {
+		return err
 	}
-	return err
+	counts := parseSummary(db.Point().Note)
+	if end := s.journal.extent().end; end > counts.journal.end { // the numbers go on after a wipe
+		counts.journal.first, counts.journal.end, counts.checked = end, end, end
+	}
+	s.warnOfJournal(s.journal.load(counts.journal))
+	if s.keeps() {
+		s.journal.begin(0)
+	}
+	s.use(db, counts)
+	return nil
+}
+
+// keep starts the journal and the other formats of level 4.
+func (s *store) keep() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.keeping.Swap(true) || s.journal.extent().horizon != never {
+		return
+	}
+	if s.counts.entries == 0 {
+		s.journal.begin(0)
+		return
+	}
+	s.journal.begin(s.journal.clock.Now().UnixMilli())
+	if s.counts.duplicates > 0 { // they have yet to be listed on the disk
+		clear(s.contested)
+		s.counts.owed = round
+	}
+	s.noted = true
+	s.dirty.Ring()
+}
+
+func (s *store) keeps() bool { return s.keeping.Load() }
+
+func (s *store) warnOfJournal(err error) {
+	if err != nil {
+		s.config.Logger.Warn("the index's journal has failed, and starts again", "error", err)
+	}
+}
+
+func (s *store) writeJournal() { s.warnOfJournal(s.journal.writeOut()) }
+
+func (s *store) marks() marks {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.counts.marks
+}
+
+// mark changes the marks, and has them saved.
+func (s *store) mark(change func(*marks)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	change(&s.counts.marks)
+	s.noted = true
+	s.dirty.Ring()
+}
+
+// markChecked is worth a flush of its own only once it has caught up.
+func (s *store) markChecked(number uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if number > s.counts.checked {
+		if s.counts.checked = number; number == s.journal.extent().end {
+			s.noted = true
+			s.dirty.Ring()
+		}
+	}
+}
+
+func (s *store) unflushed() int {
+	if db := s.db.Load(); db != nil {
+		return db.Unflushed()
+	}
+	return 0
 }
 
 // use returns the database that was in use.
-func (s *store) use(db *lsm.Store, counts summary) *lsm.Store {
+func (s *store) use(db *lsm.Store, counts *summary) *lsm.Store {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.counts, s.deletions = counts, 0
@@ -123,11 +208,12 @@ func (t txn) get(id *vault.ChunkID) (e entry, err error) {
 func (t txn) set(id *vault.ChunkID, old, e entry) {
 	s := t.store
 	if len(old.losers)+len(e.losers) > 0 {
-		s.noteCopies(id, e)
+		t.noteCopies(id, e)
 	}
 	if e.winner == old.winner && len(e.losers) == len(old.losers) {
 		return
 	}
+	t.notePair(id, old, e)
 	s.counts.duplicates += int64(len(e.losers) - len(old.losers))
 	if e.winner.IsZero() {
 		s.counts.entries--
@@ -140,6 +226,23 @@ func (t txn) set(id *vault.ChunkID, old, e entry) {
 	}
 	s.value = e.append(s.value[:0])
 	t.writer.Set(id[:], s.value)
+}
+
+// notePair brings the digest and the journal up to date. An entry gains or loses one ref at a time.
+func (t txn) notePair(id *vault.ChunkID, old, e entry) {
+	if old.count() == e.count() {
+		return
+	}
+	s, dropped := t.store, e.count() < old.count()
+	var ref [vault.RefSize]byte
+	old.toggle(&ref)
+	e.toggle(&ref)
+	term := termOf(id[:], ref[:])
+	if dropped {
+		term = -term
+	}
+	s.counts.digests[partitionOf(id[:])] += term
+	s.journal.add(id, ref[:], dropped, s.now)
 }
 
 func (s *store) view(read func(txn) error) error {
@@ -162,17 +265,13 @@ func (s *store) update(write func(txn) error) (buffered int, err error) {
 	} else if db.Unflushed() >= maxBuffered {
 		return maxBuffered, vault.Errorf(vault.Busy, "the index's disk does not keep up")
 	}
+	s.now = s.journal.clock.Now().UnixMilli()
 	w := db.Begin()
 	err = write(txn{store: s, version: &w.Version, writer: w})
-	s.publish(w)
-	s.dirty.Ring()
-	return db.Unflushed(), err
-}
-
-func (s *store) publish(w *lsm.Writer) {
-	w.Note = s.counts.encode()
 	w.Publish()
 	s.publishCounts()
+	s.dirty.Ring()
+	return db.Unflushed(), err
 }
 
 // flush puts every change made so far on disk, and with them wholeUntil.
@@ -183,15 +282,23 @@ func (s *store) flush(wholeUntil int64) error {
 	if db == nil {
 		return errClosed
 	}
-	s.mu.Lock()
-	s.counts.wholeUntil = wholeUntil
-	s.publish(db.Begin())
-	mostlyDead := s.deletions > s.counts.entries
-	if mostlyDead {
-		s.deletions = 0
-	}
-	s.mu.Unlock()
-	if err := db.Save(&s.mu); err != nil || !mostlyDead {
+	mostlyDead := false
+	err := db.SaveWith(func(freeze func()) {
+		s.mu.Lock()
+		if db.Unflushed() > 0 || s.noted && s.keeps() {
+			s.counts.wholeUntil, s.counts.journal, s.noted = wholeUntil, s.journal.extent(), false
+			w := db.Begin()
+			w.Note = s.counts.encode(s.keeps())
+			w.Publish()
+			freeze()
+		}
+		if mostlyDead = s.deletions > s.counts.entries; mostlyDead {
+			s.deletions = 0
+		}
+		s.mu.Unlock()
+		s.writeJournal() // before the summary that vouches for it
+	})
+	if err != nil || !mostlyDead {
 		return err
 	}
 	return db.Compact()
@@ -205,30 +312,35 @@ var everything = span{from: partition(0).first()}
 // seekAfter is about how many steps of an iterator cost as much as a new one.
 const seekAfter = 32
 
+func (s *store) scan(spans []span, visit func(id, refs []byte) bool) error {
+	return s.view(func(t txn) error { return t.scan(spans, visit) })
+}
+
 // scan visits the entries of ascending spans in order, until visit returns false.
 // It seeks only past many entries that lie between two spans, so thousands of empty ones cost nothing.
-func (s *store) scan(spans []span, visit func(id, refs []byte) bool) error {
+func (t txn) scan(spans []span, visit func(id, refs []byte) bool) error {
 	for len(spans) > 0 {
-		between, bad := 0, false
-		err := s.view(func(t txn) error {
-			return t.version.Each(spans[0].from, spans[len(spans)-1].to, func(id, refs []byte) bool {
-				for len(spans) > 1 && spans[0].to != nil && bytes.Compare(id, spans[0].to) >= 0 {
-					spans, between = spans[1:], 0
-				}
-				if bytes.Compare(id, spans[0].from) < 0 {
-					between++
-					return between < seekAfter
-				}
-				refs, _ = splitEntry(refs)
-				bad = len(id) != idBytes || len(refs) == 0 || len(refs)%vault.RefSize != 0
-				return !bad && visit(id, refs)
-			})
+		between, bad, end := 0, false, spans[len(spans)-1].to
+		if end == nil {
+			end = []byte(listPrefix)
+		}
+		err := t.version.Each(spans[0].from, end, func(id, refs []byte) bool {
+			for len(spans) > 1 && spans[0].to != nil && bytes.Compare(id, spans[0].to) >= 0 {
+				spans, between = spans[1:], 0
+			}
+			if bytes.Compare(id, spans[0].from) < 0 {
+				between++
+				return between < seekAfter
+			}
+			refs, _ = splitEntry(refs)
+			bad = len(id) != idBytes || len(refs) == 0 || len(refs)%vault.RefSize != 0
+			return !bad && visit(id, refs)
 		})
 		if bad {
 			err = errBadEntry
 		}
 		if err != nil && !errors.Is(err, vault.Unavailable) {
-			s.damaged(err)
+			t.store.damaged(err)
 		}
 		if err != nil || between < seekAfter {
 			return err
@@ -244,7 +356,7 @@ func (s *store) wipe() error {
 	if s.closed {
 		return errClosed
 	}
-	if old := s.use(nil, summary{}); old != nil {
+	if old := s.use(nil, parseSummary(nil)); old != nil {
 		_ = old.Close() // it is damaged already
 	}
 	if err := s.config.FS.RemoveAll(s.config.Dir); err != nil {
@@ -262,7 +374,8 @@ func (s *store) close(lostNothing bool) error {
 	s.flushing.Lock()
 	defer s.flushing.Unlock()
 	s.closed = true
-	db := s.use(nil, summary{})
+	db := s.use(nil, parseSummary(nil))
+	s.journal.close()
 	if db == nil {
 		return nil
 	}

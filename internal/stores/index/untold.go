@@ -18,17 +18,37 @@ const (
 	untoldLimit   = 16 << 20
 )
 
+// The bits of a nudge's last byte. All but the first are of format level 4.
+const (
+	soleBit      = 1 << iota
+	dropsBit     // drops were missed
+	onlyDropsBit // and nothing else was
+)
+
 func (w missedWrite) appendNudge(rows []byte) []byte {
-	rows = binary.BigEndian.AppendUint64(append(rows, w.id[:]...), uint64(w.since))
+	var bits byte
 	if w.sole {
-		return append(rows, 1)
+		bits |= soleBit
 	}
-	return append(rows, 0)
+	if w.drops != 0 {
+		if bits |= dropsBit; w.since == whole {
+			bits |= onlyDropsBit
+		}
+	}
+	return append(binary.BigEndian.AppendUint64(append(rows, w.id[:]...), uint64(w.anySince())), bits)
 }
 
 func gapIn(nudge []byte) gap {
-	since := int64(binary.BigEndian.Uint64(nudge[idBytes:]))
-	return gap{since: since, sole: nudge[len(nudge)-1] != 0, kept: since == whole}
+	since, bits := int64(binary.BigEndian.Uint64(nudge[idBytes:])), nudge[len(nudge)-1]
+	missed := gap{since: since, sole: bits&soleBit != 0}
+	if bits&dropsBit != 0 {
+		missed.drops = since
+	}
+	if bits&onlyDropsBit != 0 {
+		missed.since = whole
+	}
+	missed.kept = missed.since == whole
+	return missed
 }
 
 func (s *Service) saveUntold() error {

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -21,14 +22,19 @@ const (
 	pullPatience = 5 * time.Second
 	// checkupInterval bounds the life of a gap that nobody reported, as when its only witness died.
 	checkupInterval = 24 * time.Hour
+
+	livesPerDeadline   = 4
+	longestJournalLife = 7 * 24 * time.Hour
 )
 
 func (s *Service) flush() error {
+	s.followLevel()
 	return s.store.flush(min(s.clock.Now().UnixMilli(), s.gaps.wholeUntil()))
 }
 
 func (s *Service) keepFlushed(ctx context.Context) {
-	for ok := true; ok; ok = s.store.dirty.Wait(ctx) && s.awaitIdle(ctx) {
+	for ok := true; ok; ok = s.awaitChanges(ctx) && s.awaitIdle(ctx) {
+		s.trimJournal()
 		var err error
 		if damage := s.store.damage.Load(); damage != nil {
 			s.logger.Warn("this node's part of the index is damaged, and will be refilled", "error", *damage)
@@ -44,6 +50,30 @@ func (s *Service) keepFlushed(ctx context.Context) {
 			s.store.dirty.Ring()
 		}
 	}
+}
+
+// journalLife is how long a change is kept. The drop of an erased chunk has its name, and may come late in the deadline.
+func (s *Service) journalLife() time.Duration {
+	deadline := time.Duration(s.peers.Map().GetSettings().GetCompactionDeadline())
+	return min(cmp.Or(deadline/livesPerDeadline, longestJournalLife), longestJournalLife)
+}
+
+func (s *Service) trimJournal() {
+	before := s.store.journal.extent().first
+	if err := s.store.journal.trim(s.journalLife(), s.store.entries.Load()); err != nil {
+		s.logger.Warn("cannot remove old parts of the index's journal", "error", err)
+	}
+	if s.store.keeps() && s.store.journal.extent().first != before {
+		s.store.mark(func(*marks) {})
+	}
+}
+
+// awaitChanges also returns when the journal may have grown too old.
+func (s *Service) awaitChanges(ctx context.Context) bool {
+	if s.store.journal.isEmpty() {
+		return s.store.dirty.Wait(ctx)
+	}
+	return s.store.dirty.WaitFor(ctx, min(s.journalLife()/filesPerLife, turnInterval))
 }
 
 func (s *Service) awaitIdle(ctx context.Context) bool {
@@ -68,15 +98,16 @@ func (s *Service) awaitIdle(ctx context.Context) bool {
 	return true
 }
 
-// keepWhole mends each gap, and then purges what is stale.
+// keepWhole mends each gap.
 func (s *Service) keepWhole(ctx context.Context) {
 	s.layout()
 	started := time.Now()
 	s.persist(ctx, "read the pack directory", func() error { return s.log.Barrier(ctx) })
 	if s.isNew && s.clusterIsNew() {
+		s.handedOver.Store(false)
 		s.gaps.mended()
 		// Other cells may have packs. The other site's copy then has their entries.
-		pull := func() error { return s.pullAll(ctx, func(gap) {}) }
+		pull := func() error { return s.catchUp(ctx, gap{}, func(gap) {}) }
 		if len(s.peers.Map().Cells) > 1 && pace.Retry(ctx, pullPatience, pull) != nil && ctx.Err() == nil {
 			s.gaps.open(gap{})
 		}
@@ -86,28 +117,30 @@ func (s *Service) keepWhole(ctx context.Context) {
 		}
 		s.gaps.wake.Ring()
 	}
-	checkup := time.NewTicker(checkupInterval)
-	defer checkup.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-checkup.C:
-			s.gaps.open(gap{since: s.clock.Now().Add(-checkupInterval).UnixMilli()})
-			continue
-		case <-s.gaps.wake:
+	for s.gaps.wake.Wait(ctx) {
+		s.followLevel()
+		var missed gap
+		refill := func() error {
+			missed = s.gaps.take()
+			return s.refill(ctx, missed)
 		}
-		if !s.persist(ctx, "refill the index", func() error { return s.refill(ctx, s.gaps.take()) }) {
+		if !s.persist(ctx, "refill the index", refill) {
+			return
+		}
+		if s.replayDrops(ctx, missed); ctx.Err() != nil {
 			return
 		}
 		s.gaps.mended()
-		// A purge reads every entry, and a stale one only costs a claim that misses.
-		s.clients.AwaitIdle(ctx, 1, func() bool { return len(s.gaps.wake) == 0 })
-		if err := s.purge(ctx); err != nil { // tried again, but not ahead of the next refill
-			s.logger.Debug("cannot purge the index yet", "error", err)
-			s.gaps.open(noGap)
+		if missed.since != whole { // or the next start would find the same gap
+			s.store.mark(func(*marks) {})
 		}
 		pace.Sleep(ctx, restPause)
+	}
+}
+
+func (s *Service) keepCheckingUp(ctx context.Context) {
+	for pace.Sleep(ctx, checkupInterval) {
+		s.checkUp(ctx)
 	}
 }
 

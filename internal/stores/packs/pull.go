@@ -124,7 +124,7 @@ func (s *Service) copyIn(ctx context.Context, model *packdir.Pack, kept refset.S
 	if _, err := s.place(ctx, &packdir.Register{Pack: record, Revive: revive, Copied: true}, g, chunks, pack.Sum(0, chunks)); err != nil {
 		return err
 	}
-	if err := s.reindex(ctx, id, slots, chunks); err != nil {
+	if err := s.reindex(ctx, id, slots, chunks, !revive); err != nil {
 		return err
 	}
 	if !missing.Empty() {
@@ -144,11 +144,11 @@ func (s *Service) Seek(ctx context.Context, w *shard.Want) error {
 	if _, err := (&packdir.Command{MarkMissing: found}).Propose(ctx, s.config.Log); err != nil {
 		return err
 	}
-	return s.reindex(ctx, w.Pack, slots, chunks)
+	return s.reindex(ctx, w.Pack, slots, chunks, false)
 }
 
 // reindex takes the chunks of a pack's slots, in order.
-func (s *Service) reindex(ctx context.Context, id vault.PackID, slots refset.Slots, chunks []pack.Chunk) error {
+func (s *Service) reindex(ctx context.Context, id vault.PackID, slots refset.Slots, chunks []pack.Chunk, firstCopy bool) error {
 	if s.config.Reindex == nil {
 		return nil
 	}
@@ -159,5 +159,5 @@ func (s *Service) reindex(ctx context.Context, id vault.PackID, slots refset.Slo
 			ids, refs = append(ids, chunks[i].ID), append(refs, ref)
 		}
 	}
-	return s.config.Reindex(ctx, ids, refs)
+	return s.config.Reindex(ctx, ids, refs, firstCopy)
 }

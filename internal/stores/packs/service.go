@@ -54,8 +54,8 @@ type Config struct {
 	Whole func() bool
 	// Running, if set, reports whether enough of a cell's nodes answer at both sites.
 	Running func(context.Context, vault.CellID) bool
-	// Reindex, if set, is given the chunks of each pack that is copied from the twin.
-	Reindex func(ctx context.Context, ids []vault.ChunkID, refs []vault.Ref) error
+	// Reindex, if set, is given the chunks of each pack that is copied from the twin, and whether the cell had no record of it.
+	Reindex func(ctx context.Context, ids []vault.ChunkID, refs []vault.Ref, firstCopy bool) error
 }
 
 // Service is one node's part in storing packs.
