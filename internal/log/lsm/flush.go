@@ -74,8 +74,9 @@ func (s *Store) flush() error {
 	}
 	s.rebase(b.space, b.filter, s.keep(b.kept, v.flushing), func(v *Version) { v.flushing = nil })
 	s.durable.Store(v.Index)
+	s.tablesChanged.Ring()
 	if s.frozen = nil; b.filter.outgrown() {
-		s.startSurvey()
+		s.startSurvey(b.filter == nil)
 	}
 	return nil
 }

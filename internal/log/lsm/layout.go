@@ -4,6 +4,8 @@ import (
 	"hash/maphash"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
@@ -25,6 +27,9 @@ type sought struct {
 }
 
 func (l *layout) seek(key []byte) sought {
+	if l.hashes { // a kept filter needs the same hash in every run, and nobody can choose such keys
+		return sought{key: key, hash: xxhash.Sum64(key)}
+	}
 	return sought{key: key, hash: maphash.Bytes(seed, key), prefix: l.prefixOf(key)}
 }
 

@@ -31,6 +31,7 @@ func (s *Store) pebbleOptions() *pebble.Options {
 		MemTableStopWritesThreshold: 16, L0CompactionThreshold: 16, L0StopWritesThreshold: 64,
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) { _ = s.report(err) },
+			CompactionEnd:   func(pebble.CompactionInfo) { s.tablesChanged.Ring() },
 			DataCorruption:  func(pebble.DataCorruptionInfo) {}, // the failed read reports it
 		},
 	}

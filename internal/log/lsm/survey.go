@@ -28,10 +28,10 @@ func (s *Store) firstSurvey() error {
 	_, err := files.Stat(mark)
 	suspect := err == nil
 	if !suspect && s.db.Metrics().Total().TablesSize > s.config.smallBytes {
-		s.startSurvey()
+		s.startSurvey(true)
 		return nil
 	}
-	if err := s.survey(); err != nil || !suspect {
+	if err := s.survey(false); err != nil || !suspect {
 		return err
 	}
 	return files.Remove(mark)
@@ -45,13 +45,13 @@ func (s *Store) suspect() {
 	}
 }
 
-func (s *Store) startSurvey() {
+func (s *Store) startSurvey(fromCopy bool) {
 	if s.surveying.Swap(true) {
 		return
 	}
 	s.users.Go(func() {
 		defer s.surveying.Store(false)
-		if err := s.survey(); err != nil && s.life.Err() == nil {
+		if err := s.survey(fromCopy); err != nil && s.life.Err() == nil {
 			_ = s.report(err) // it has told the owner
 		}
 	})
@@ -59,18 +59,15 @@ func (s *Store) startSurvey() {
 
 // survey reads the files one by one, past Pebble's cache, until it has seen all that flushes and
 // compactions have made meanwhile. A scan would skip deleted keys, where rot would wait for a compaction.
-func (s *Store) survey() error {
-	levels, err := s.db.SSTables(pebble.WithProperties())
+// With fromCopy, it leaves out the files that a kept filter covers.
+func (s *Store) survey(fromCopy bool) error {
+	fresh, covered, err := s.firstFilter(fromCopy)
 	if err != nil {
 		return err
 	}
-	keys := 0
-	for _, table := range slices.Concat(levels...) {
-		keys += int(table.Properties.NumEntries - table.Properties.NumDeletions)
-	}
-	fresh, results := newFilter(s.layout, keys), map[string]error{}
+	results := map[string]error{}
 	for {
-		names, err := s.unreadOrInstall(fresh, results)
+		names, err := s.unreadOrInstall(fresh, covered, results)
 		if err != nil || len(names) == 0 {
 			return err
 		}
@@ -78,7 +75,7 @@ func (s *Store) survey() error {
 			if s.life.Err() != nil {
 				return s.whyEnded()
 			}
-			if err := s.readFile(name, fresh); err != nil {
+			if err := s.readFile(name, fresh, covered != nil); err != nil {
 				// One that is gone has been compacted, unless it is listed again.
 				if results[name] = fmt.Errorf("check %s: %w", name, err); !errors.Is(err, fs.ErrNotExist) {
 					return results[name]
@@ -90,8 +87,26 @@ func (s *Store) survey() error {
 	}
 }
 
+// firstFilter returns the filter that a survey starts with, and the tables that it covers.
+func (s *Store) firstFilter(fromCopy bool) (*filter, map[tableID]bool, error) {
+	if fromCopy && s.config.KeepsFilter != nil {
+		if kept, covered, err := s.readFilter(); err == nil {
+			return kept, covered, nil
+		}
+	}
+	levels, err := s.db.SSTables(pebble.WithProperties())
+	if err != nil {
+		return nil, nil, err
+	}
+	keys := 0
+	for _, table := range slices.Concat(levels...) {
+		keys += int(table.Properties.NumEntries - table.Properties.NumDeletions)
+	}
+	return newFilter(s.layout, keys), nil, nil
+}
+
 // unreadOrInstall returns the files that have no result yet. If there are none, it puts the filter to use.
-func (s *Store) unreadOrInstall(fresh *filter, results map[string]error) (names []string, _ error) {
+func (s *Store) unreadOrInstall(fresh *filter, covered map[tableID]bool, results map[string]error) (names []string, _ error) {
 	if !s.lockDisk() {
 		return nil, s.whyEnded()
 	}
@@ -104,19 +119,21 @@ func (s *Store) unreadOrInstall(fresh *filter, results map[string]error) (names 
 		name := fmt.Sprintf("%s.sst", table.BackingSSTNum)
 		if err, read := results[name]; err != nil {
 			return nil, err
-		} else if !read {
+		} else if !read && !covered[idOf(table)] {
 			names = append(names, name)
 		}
 	}
 	if b := s.current.Load().base; len(names) == 0 {
 		s.rebase(b.space, fresh, b.kept, func(*Version) {})
 		s.shrinkCache()
+		s.copied = covered
+		s.tablesChanged.Ring()
 	}
 	return names, nil
 }
 
-// readFile checks every block of a file, and adds its keys to a filter.
-func (s *Store) readFile(name string, keys *filter) (err error) {
+// readFile checks every block of a file, and adds its keys to a filter. One that is a copy has many of them already.
+func (s *Store) readFile(name string, keys *filter, isCopy bool) (err error) {
 	file, err := s.config.FS.Open(s.config.FS.PathJoin(s.config.Dir, name), vfs.SequentialReadsOption)
 	if err != nil {
 		return err
@@ -139,7 +156,9 @@ func (s *Store) readFile(name string, keys *filter) (err error) {
 	}
 	for pair := it.First(); pair != nil; pair = it.Next() {
 		if key := pair.K.UserKey; pair.Kind() != pebble.InternalKeyKindDelete && string(key) != s.config.Format.PointKey {
-			keys.add(key[1:])
+			if !isCopy || !keys.hasBits(s.layout.seek(key[1:]).hash) {
+				keys.add(key[1:])
+			}
 		}
 	}
 	return errors.Join(it.Error(), it.Close())

@@ -50,13 +50,17 @@ func awaitSurvey(s *Store) {
 	}
 }
 
+func calledBy(function string) bool {
+	stack := make([]byte, 16<<10)
+	return strings.Contains(string(stack[:runtime.Stack(stack, false)]), function)
+}
+
 // heldBack stops a survey at its tenth read, until resume is called.
 func heldBack(fs vfs.FS) (_ vfs.FS, reached <-chan struct{}, resume func()) {
 	var reads atomic.Int64
 	stopped, resumed := make(chan struct{}), make(chan struct{})
 	return errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		stack := make([]byte, 16<<10)
-		if op.Kind == errorfs.OpFileReadAt && strings.Contains(string(stack[:runtime.Stack(stack, false)]), "(*Store).readFile") && reads.Add(1) == 10 {
+		if op.Kind == errorfs.OpFileReadAt && calledBy("(*Store).readFile") && reads.Add(1) == 10 {
 			close(stopped)
 			<-resumed
 		}

@@ -63,7 +63,7 @@ func openStore(fs vfs.FS, dir string, logger *slog.Logger, stop func(error)) (s 
 	s = &store{dirty: pace.NewBell(), counts: parseSummary(nil), contested: map[vault.ChunkID]entry{}}
 	s.journal.fs, s.journal.dir, s.journal.clock = fs, dir+journalSuffix, &clock.Wall{}
 	s.journal.kept.horizon = never
-	s.config = lsm.Config{FS: fs, Dir: dir, Logger: logger, Format: &format, Hashes: true, OnFailure: stop, OnError: func(err error) {
+	s.config = lsm.Config{FS: fs, Dir: dir, Logger: logger, Format: &format, Hashes: true, KeepsFilter: s.keeps, OnFailure: stop, OnError: func(err error) {
 		if vault.KindOf(err) == vault.Damaged {
 			s.damaged(err)
 		} else {
