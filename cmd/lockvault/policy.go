@@ -76,6 +76,7 @@ func ruleFlags(command *cobra.Command) func() *client.PolicyRules {
 		flags.Var((*human.Number)(&rules.Tiers[i].Keep), name, "keep this `NUMBER` of "+name+" backups")
 		flags.Var(&locks[i], "lock-"+name, "lock each "+name+" backup for this long")
 	}
+	flags.BoolVar(&rules.Critical, "critical", false, "copy these sources' newest backups first when a site is refilled")
 	return func() *client.PolicyRules {
 		rules.Within = int64(within.Length())
 		for i, lock := range locks {
@@ -217,13 +218,14 @@ type rulesJSON struct {
 	KeepAll string            `json:"keep_all"`
 	Keep    map[string]uint32 `json:"keep"`
 	Lock    map[string]string `json:"lock"`
+	Critical bool `json:"critical,omitempty"`
 }
 
 func rulesAsJSON(r *client.PolicyRules) *rulesJSON {
 	if r == nil {
 		return nil
 	}
-	out := &rulesJSON{r.Sources, r.Zone, human.SpanText(0, time.Duration(r.Within)), map[string]uint32{}, map[string]string{}}
+	out := &rulesJSON{r.Sources, r.Zone, human.SpanText(0, time.Duration(r.Within)), map[string]uint32{}, map[string]string{}, r.Critical}
 	for i, tier := range r.Tiers {
 		if out.Keep[policy.TierNames[i]] = tier.Keep; tier.Locks() {
 			out.Lock[policy.TierNames[i]] = human.SpanText(tier.LockYears, time.Duration(tier.LockNanos))

@@ -25,7 +25,7 @@ func (a *app) siteCommand() *cobra.Command {
 	command.AddCommand(a.replacing(&cobra.Command{
 		Use: "replace SITE", Short: "Shut a lost site out for good, and build a new one from the other", Args: cobra.ExactArgs(1),
 		Long: `Shuts a lost site out for good, and builds a new one from the other. Backups can commit
-again once the new site has copied the catalog; keys and packs follow, locked backups first.
+again once the new site has copied the catalog; keys and packs follow, the newest backups first.
 It is refused while the site works, or while the other is an unfinished copy or cannot read all
 of its data. If both have lost data for good, --accept-loss gives up what only the lost site had.`,
 		Example: "  lockvault site replace east" + hardwareExample + "\n  lockvault site replace east --dir /tmp/vault --yes --wait",

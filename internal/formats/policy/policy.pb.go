@@ -154,7 +154,9 @@ type Rules struct {
 	// Every backup is kept at least this long.
 	Within int64 `protobuf:"varint,3,opt,name=within,proto3" json:"within,omitempty"`
 	// Daily, weekly, monthly and yearly.
-	Tiers         []*Tier `protobuf:"bytes,4,rep,name=tiers,proto3" json:"tiers,omitempty"`
+	Tiers []*Tier `protobuf:"bytes,4,rep,name=tiers,proto3" json:"tiers,omitempty"`
+	// A site that is refilled gets these sources' newest backups first. Format level 4.
+	Critical      bool `protobuf:"varint,2300,opt,name=critical,proto3" json:"critical,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -215,6 +217,13 @@ func (x *Rules) GetTiers() []*Tier {
 		return x.Tiers
 	}
 	return nil
+}
+
+func (x *Rules) GetCritical() bool {
+	if x != nil {
+		return x.Critical
+	}
+	return false
 }
 
 // Tier is what becomes of the first backup of each period.
@@ -379,12 +388,13 @@ const file_internal_formats_policy_policy_proto_rawDesc = "" +
 	"\x06Policy\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\x05rules\x18\x02 \x01(\v2\x17.lockvault.policy.RulesR\x05rules\x123\n" +
-	"\apending\x18\x03 \x01(\v2\x19.lockvault.policy.PendingR\apending\"{\n" +
+	"\apending\x18\x03 \x01(\v2\x19.lockvault.policy.PendingR\apending\"\x98\x01\n" +
 	"\x05Rules\x12\x18\n" +
 	"\asources\x18\x01 \x03(\tR\asources\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x16\n" +
 	"\x06within\x18\x03 \x01(\x03R\x06within\x12,\n" +
-	"\x05tiers\x18\x04 \x03(\v2\x16.lockvault.policy.TierR\x05tiers\"X\n" +
+	"\x05tiers\x18\x04 \x03(\v2\x16.lockvault.policy.TierR\x05tiers\x12\x1b\n" +
+	"\bcritical\x18\xfc\x11 \x01(\bR\bcritical\"X\n" +
 	"\x04Tier\x12\x12\n" +
 	"\x04keep\x18\x01 \x01(\rR\x04keep\x12\x1d\n" +
 	"\n" +

@@ -63,6 +63,11 @@ func (s *Set) Locks(source string) bool {
 	return slices.ContainsFunc(s.GetPolicies(), func(p *Policy) bool { return p.Rules.locks() && (source == "" || p.Rules.Covers(source)) })
 }
 
+// IsCritical reports whether a policy in force calls a source critical.
+func (s *Set) IsCritical(source string) bool {
+	return slices.ContainsFunc(s.GetPolicies(), func(p *Policy) bool { return p.Rules.GetCritical() && p.Rules.Covers(source) })
+}
+
 // Summary describes the rules in one line.
 func (r *Rules) Summary(span func(years uint32, rest time.Duration) string) string {
 	if r == nil {
@@ -76,6 +81,9 @@ func (r *Rules) Summary(span func(years uint32, rest time.Duration) string) stri
 		if tier.Locks() {
 			text += fmt.Sprintf(", lock %s for %s", TierNames[i], span(tier.LockYears, time.Duration(tier.LockNanos)))
 		}
+	}
+	if r.Critical {
+		text += ", critical"
 	}
 	return text + " (" + r.Zone + ")"
 }

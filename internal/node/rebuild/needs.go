@@ -12,7 +12,6 @@ import (
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
-	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/packdir"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
@@ -40,23 +39,21 @@ func (s *Service) serveReachAlone(ctx context.Context, state rsm.Reader, request
 	if s.Stage() == Stage_CLOSED {
 		return nil, vault.Errorf(vault.Unavailable, "%s is catching up", s.Peers.Self().Name)
 	}
-	return serveReach(ctx, state, request)
+	return s.serveReach(ctx, state, request)
 }
 
-func serveReach(ctx context.Context, state rsm.Reader, request *ReachRequest) (*ReachReply, error) {
+func (s *Service) serveReach(ctx context.Context, state rsm.Reader, request *ReachRequest) (*ReachReply, error) {
 	reached, reply := refset.Set{}, new(ReachReply)
-	for _, generation := range catalog.Generations(state) {
-		for _, refs := range catalog.Roots(state, generation.ID, 0) {
-			if ctx.Err() != nil {
-				return nil, context.Cause(ctx)
+	for refs := range rootsOf(state, s.Peers.Map().Policies, request.Urgency) {
+		if ctx.Err() != nil {
+			return nil, context.Cause(ctx)
+		}
+		if err := refset.Walk(refs, func(id vault.PackID, slots refset.Slots) {
+			if bytes.Compare(id[:], request.First) >= 0 && bytes.Compare(id[:], request.Last) <= 0 {
+				reached[id] = reached[id].Or(slots)
 			}
-			if err := refset.Walk(refs, func(id vault.PackID, slots refset.Slots) {
-				if bytes.Compare(id[:], request.First) >= 0 && bytes.Compare(id[:], request.Last) <= 0 {
-					reached[id] = reached[id].Or(slots)
-				}
-			}); err != nil {
-				return nil, err
-			}
+		}); err != nil {
+			return nil, err
 		}
 	}
 	for i, part := range reached.EncodeParts(reachBytes) {
@@ -70,7 +67,7 @@ func serveReach(ctx context.Context, state rsm.Reader, request *ReachRequest) (*
 }
 
 // reached returns what backups reach of some packs, as far as keep leaves it. After an error there may be more.
-func (s *Service) reached(ctx context.Context, atTwin reachMethod, first, last vault.PackID, keep func(refset.Set)) (refset.Set, error) {
+func (s *Service) reached(ctx context.Context, atTwin reachMethod, urgency Urgency, first, last vault.PackID, keep func(refset.Set)) (refset.Set, error) {
 	var (
 		all errgroup.Group
 		mu  sync.Mutex
@@ -79,7 +76,7 @@ func (s *Service) reached(ctx context.Context, atTwin reachMethod, first, last v
 	found, here := refset.Set{}, s.Peers.Self().SiteID()
 	for _, cell := range s.Peers.Map().OpenCells() {
 		all.Go(func() error {
-			for request := (&ReachRequest{First: first[:], Last: last[:]}); len(request.First) > 0; {
+			for request := (&ReachRequest{First: first[:], Last: last[:], Urgency: urgency}); len(request.First) > 0; {
 				reply, err := callAtLength(ctx, reachCall, s.Peers.Cell(here, cell), request)
 				if err != nil { // its twin has the same backups
 					reply, err = callAtLength(ctx, atTwin, s.Peers.Cell(here.Other(), cell), request)
@@ -113,7 +110,7 @@ func (s *Service) Reached(ctx context.Context, among refset.Set) (refset.Set, er
 	if len(ids) == 0 {
 		return nil, nil
 	}
-	return s.reached(ctx, reachCall, ids[0], ids[len(ids)-1], func(part refset.Set) { part.Subtract(part.Without(among)) })
+	return s.reached(ctx, reachCall, Urgency_ANY, ids[0], ids[len(ids)-1], func(part refset.Set) { part.Subtract(part.Without(among)) })
 }
 
 // unkept returns the refs of this cell that backups reach, and that its directory does not keep.
@@ -128,7 +125,7 @@ func (s *Service) unkept(ctx context.Context, atTwin reachMethod) (refset.Set, e
 		}
 	}
 	cell := s.Peers.Self().CellID()
-	refs, err := s.reached(ctx, atTwin, vault.NewPackID(cell, 0, 0), vault.NewPackID(cell+1, 0, 0), dropKept)
+	refs, err := s.reached(ctx, atTwin, Urgency_ANY, vault.NewPackID(cell, 0, 0), vault.NewPackID(cell+1, 0, 0), dropKept)
 	if err == nil && len(refs) > 0 { // this replica may not have seen the newest packs
 		err = s.Log.Barrier(ctx)
 		dropKept(refs)

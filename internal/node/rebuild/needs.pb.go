@@ -21,11 +21,67 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Urgency says which backups a refill copies first.
+type Urgency int32
+
+const (
+	Urgency_ANY Urgency = 0
+	// The newest backup of each job of the sources that a policy calls critical, and of all the others.
+	Urgency_CRITICAL Urgency = 2300
+	Urgency_NEWEST   Urgency = 2301
+	Urgency_LOCKED   Urgency = 2302
+)
+
+// Enum value maps for Urgency.
+var (
+	Urgency_name = map[int32]string{
+		0:    "ANY",
+		2300: "CRITICAL",
+		2301: "NEWEST",
+		2302: "LOCKED",
+	}
+	Urgency_value = map[string]int32{
+		"ANY":      0,
+		"CRITICAL": 2300,
+		"NEWEST":   2301,
+		"LOCKED":   2302,
+	}
+)
+
+func (x Urgency) Enum() *Urgency {
+	p := new(Urgency)
+	*p = x
+	return p
+}
+
+func (x Urgency) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Urgency) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_node_rebuild_needs_proto_enumTypes[0].Descriptor()
+}
+
+func (Urgency) Type() protoreflect.EnumType {
+	return &file_internal_node_rebuild_needs_proto_enumTypes[0]
+}
+
+func (x Urgency) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Urgency.Descriptor instead.
+func (Urgency) EnumDescriptor() ([]byte, []int) {
+	return file_internal_node_rebuild_needs_proto_rawDescGZIP(), []int{0}
+}
+
 // ReachRequest asks a catalog cell what its backups reach of the packs from one ID up to another, inclusive.
 type ReachRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	First         []byte                 `protobuf:"bytes,1,opt,name=first,proto3" json:"first,omitempty"`
-	Last          []byte                 `protobuf:"bytes,2,opt,name=last,proto3" json:"last,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	First []byte                 `protobuf:"bytes,1,opt,name=first,proto3" json:"first,omitempty"`
+	Last  []byte                 `protobuf:"bytes,2,opt,name=last,proto3" json:"last,omitempty"`
+	// Only the backups of this urgency count. Format level 4.
+	Urgency       Urgency `protobuf:"varint,2300,opt,name=urgency,proto3,enum=lockvault.rebuild.Urgency" json:"urgency,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -72,6 +128,13 @@ func (x *ReachRequest) GetLast() []byte {
 		return x.Last
 	}
 	return nil
+}
+
+func (x *ReachRequest) GetUrgency() Urgency {
+	if x != nil {
+		return x.Urgency
+	}
+	return Urgency_ANY
 }
 
 type ReachReply struct {
@@ -132,14 +195,20 @@ var File_internal_node_rebuild_needs_proto protoreflect.FileDescriptor
 
 const file_internal_node_rebuild_needs_proto_rawDesc = "" +
 	"\n" +
-	"!internal/node/rebuild/needs.proto\x12\x11lockvault.rebuild\"8\n" +
+	"!internal/node/rebuild/needs.proto\x12\x11lockvault.rebuild\"o\n" +
 	"\fReachRequest\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\fR\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\fR\x04last\"4\n" +
+	"\x04last\x18\x02 \x01(\fR\x04last\x125\n" +
+	"\aurgency\x18\xfc\x11 \x01(\x0e2\x1a.lockvault.rebuild.UrgencyR\aurgency\"4\n" +
 	"\n" +
 	"ReachReply\x12\x12\n" +
 	"\x04refs\x18\x01 \x01(\fR\x04refs\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\fR\x04nextB6Z4github.com/lockvault/lockvault/internal/node/rebuildb\x06proto3"
+	"\x04next\x18\x02 \x01(\fR\x04next*;\n" +
+	"\aUrgency\x12\a\n" +
+	"\x03ANY\x10\x00\x12\r\n" +
+	"\bCRITICAL\x10\xfc\x11\x12\v\n" +
+	"\x06NEWEST\x10\xfd\x11\x12\v\n" +
+	"\x06LOCKED\x10\xfe\x11B6Z4github.com/lockvault/lockvault/internal/node/rebuildb\x06proto3"
 
 var (
 	file_internal_node_rebuild_needs_proto_rawDescOnce sync.Once
@@ -153,17 +222,20 @@ func file_internal_node_rebuild_needs_proto_rawDescGZIP() []byte {
 	return file_internal_node_rebuild_needs_proto_rawDescData
 }
 
+var file_internal_node_rebuild_needs_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_node_rebuild_needs_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_internal_node_rebuild_needs_proto_goTypes = []any{
-	(*ReachRequest)(nil), // 0: lockvault.rebuild.ReachRequest
-	(*ReachReply)(nil),   // 1: lockvault.rebuild.ReachReply
+	(Urgency)(0),         // 0: lockvault.rebuild.Urgency
+	(*ReachRequest)(nil), // 1: lockvault.rebuild.ReachRequest
+	(*ReachReply)(nil),   // 2: lockvault.rebuild.ReachReply
 }
 var file_internal_node_rebuild_needs_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	0, // 0: lockvault.rebuild.ReachRequest.urgency:type_name -> lockvault.rebuild.Urgency
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_internal_node_rebuild_needs_proto_init() }
@@ -176,13 +248,14 @@ func file_internal_node_rebuild_needs_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_node_rebuild_needs_proto_rawDesc), len(file_internal_node_rebuild_needs_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_internal_node_rebuild_needs_proto_goTypes,
 		DependencyIndexes: file_internal_node_rebuild_needs_proto_depIdxs,
+		EnumInfos:         file_internal_node_rebuild_needs_proto_enumTypes,
 		MessageInfos:      file_internal_node_rebuild_needs_proto_msgTypes,
 	}.Build()
 	File_internal_node_rebuild_needs_proto = out.File

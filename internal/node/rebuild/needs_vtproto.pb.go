@@ -24,6 +24,7 @@ func (m *ReachRequest) CloneVT() *ReachRequest {
 		return (*ReachRequest)(nil)
 	}
 	r := new(ReachRequest)
+	r.Urgency = m.Urgency
 	if rhs := m.First; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -100,6 +101,15 @@ func (m *ReachRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Urgency != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Urgency))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x8f
+		i--
+		dAtA[i] = 0xe0
 	}
 	if len(m.Last) > 0 {
 		i -= len(m.Last)
@@ -178,6 +188,9 @@ func (m *ReachRequest) SizeVT() (n int) {
 	l = len(m.Last)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Urgency != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.Urgency))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -298,6 +311,25 @@ func (m *ReachRequest) UnmarshalVT(dAtA []byte) error {
 				m.Last = []byte{}
 			}
 			iNdEx = postIndex
+		case 2300:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Urgency", wireType)
+			}
+			m.Urgency = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Urgency |= Urgency(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -530,6 +562,25 @@ func (m *ReachRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Last = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 2300:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Urgency", wireType)
+			}
+			m.Urgency = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Urgency |= Urgency(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -43,6 +43,9 @@ func (s *Service) checkPolicyChange(from *vault.Identity, change *api.PolicyChan
 }
 
 func (s *Service) checkRules(rules *policy.Rules) error {
+	if rules.GetCritical() && s.config.Peers.Map().Level() < vault.LineLevel {
+		return vault.Errorf(vault.Unavailable, `a policy can be critical only after "lockvault upgrade finish"`)
+	}
 	for _, tier := range rules.GetTiers() {
 		if _, err := s.config.Catalog.CheckLock(catalog.LockOf(tier)); err != nil {
 			return err
