@@ -20,7 +20,7 @@ func TestAStartSurveysOnlyTheTablesThatItsKeptFilterLacks(t *testing.T) {
 	hash := func(n int) []byte { return new(sha256.Sum256(numbered(n)))[:] }
 	for name, test := range map[string]struct {
 		allowed, rotten, compacted bool
-		surveyed int // of the two flushes' tables, and that of the point
+		surveyed                   int // of the two flushes' tables, and that of the point
 	}{
 		"a sound copy":            {allowed: true, surveyed: 1},
 		"a rotten copy":           {allowed: true, rotten: true, surveyed: 3},

@@ -59,6 +59,9 @@ func (b *base) get(s *sought, through *Cursor) ([]byte, error) {
 			return c.value(), nil
 		}
 	}
+	if through != nil && through.Dense {
+		return b.read(s.key, through)
+	}
 	if !b.filter.passes(s) {
 		return nil, nil
 	}

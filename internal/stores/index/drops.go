@@ -1,40 +1,48 @@
 package index
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"iter"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/refset"
 )
 
-// A cleanup drops a few percent of the index, and each cell sends its part at about the same time. An owner must read
-// an entry to drop from it. So it joins the parts and reads the entries in order, and neighbours then share a block.
+// An owner must read an entry to drop from it, and a cleanup's drops come in many parts. So it takes the parts at once, and
+// reads their entries in order when no more come. Neighbours then share a block. Meanwhile lookups leave the refs out.
 // See journal/index-drops.md.
 
 const (
-	// A request with leastGathered drops waits gatherTime for others, until they have mostGathered in all.
+	// A request with fewer than leastGathered drops does not join the others.
 	leastGathered = 128
-	mostGathered  = 256 << 10
-	gatherTime    = 100 * time.Millisecond
+	// Drops are applied once none has come for gatherTime, the first has waited longestGathering, or there are mostGathered.
+	gatherTime       = time.Second
+	longestGathering = 30 * time.Second
+	mostGathered     = 512 << 10
+	// A request waits while the owner holds mostHeld.
+	mostHeld = 2 * mostGathered
+	// A report waits for up to reportedDrops, so that its count of entries is true after a cleanup.
+	reportedDrops = 64 << 10
 	// dropsPerTurn entries are read under the writer's lock at a time, so that other changes pass between them.
 	dropsPerTurn = 1024
+	// With a drop for every denseEntries or fewer, it is cheaper to step over the others than to seek.
+	denseEntries = 10
 )
 
-// drops gathers requests.
+// drops are those that this node has taken, and has yet to apply.
 type drops struct {
-	mu   sync.Mutex
-	next *dropBatch // it has not started
-}
+	wake     pace.Bell
+	progress pace.Broadcast
+	applying pace.Lock
 
-type dropBatch struct {
-	rows    []byte
-	done    chan struct{} // closed once answers is set
-	answers answers
+	mu          sync.Mutex
+	rows        []byte
+	held        int        // those rows, and the ones that are being applied
+	refs, going refset.Set // of each
 }
 
 // drop is apply for rows of opDrop.
@@ -43,65 +51,129 @@ func (s *Service) drop(ctx context.Context, rows []byte) (answers, error) {
 	if count < leastGathered {
 		return s.apply(opDrop, rows), nil
 	}
-	b, first := s.joinDrops(rows)
-	select {
-	case <-b.done:
-		return b.answers[first*answerBytes:][:count*answerBytes], nil
-	case <-ctx.Done():
-		return nil, vault.Errorf(vault.Unknown, "drop entries of the index: %w", context.Cause(ctx))
+	for next := s.drops.progress.Next(); !s.drops.add(rows); next = s.drops.progress.Next() {
+		if !pace.Await(ctx, next, ownerTimeout) {
+			return nil, vault.Errorf(vault.Unknown, "drop entries of the index: %w", context.Cause(ctx))
+		}
+	}
+	if s.life.Err() != nil { // Close may have applied its last
+		return nil, errClosed
+	}
+	return s.acknowledge(opDrop, rows), nil
+}
+
+// add reports whether there was room.
+func (d *drops) add(rows []byte) bool {
+	refs := refsIn(rows)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.held >= mostHeld {
+		return false
+	}
+	if d.refs == nil {
+		d.refs = refset.Set{}
+	}
+	d.refs.Merge(refs)
+	d.rows, d.held = append(d.rows, rows...), d.held+len(rows)/pairBytes
+	d.wake.Ring()
+	return true
+}
+
+func (d *drops) count() int {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.held
+}
+
+// leaveOut returns an entry as it will be.
+func (d *drops) leaveOut(e entry) entry {
+	if e.winner.IsZero() {
+		return e
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for !e.winner.IsZero() && (d.refs.Has(e.winner) || d.going.Has(e.winner)) {
+		e = e.without(e.winner)
+	}
+	return e
+}
+
+// holdsAny reports whether one of some rows has a ref that is yet to be dropped.
+func (d *drops) holdsAny(o op, rows []byte) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.held == 0 {
+		return false
+	}
+	for _, row := range o.each(rows) {
+		if ref := refIn(row); d.refs.Has(ref) || d.going.Has(ref) {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *Service) keepDropping(ctx context.Context) {
+	for s.drops.wake.Wait(ctx) {
+		for began := time.Now(); s.drops.count() < mostGathered && time.Since(began) < longestGathering; {
+			select {
+			case <-s.drops.wake:
+				continue
+			case <-ctx.Done():
+			case <-time.After(gatherTime):
+			}
+			break
+		}
+		s.applyDrops()
 	}
 }
 
-// joinDrops returns the batch that has the rows, and the number of the first of them there.
-func (s *Service) joinDrops(rows []byte) (b *dropBatch, first int) {
-	s.drops.mu.Lock()
-	defer s.drops.mu.Unlock()
-	b = s.drops.next
-	if b == nil || len(b.rows) >= mostGathered*pairBytes {
-		b = &dropBatch{done: make(chan struct{})}
-		s.drops.next = b
-		time.AfterFunc(gatherTime, func() { s.applyDrops(b) })
-	}
-	first = len(b.rows) / pairBytes
-	b.rows = append(b.rows, rows...)
-	return b, first
-}
+// applyDrops returns once all that were taken before the call are applied. Any that cannot be are missed.
+func (s *Service) applyDrops() {
+	d := &s.drops
+	d.applying.Lock()
+	defer d.applying.Unlock()
+	d.mu.Lock()
+	rows := d.rows
+	d.rows, d.refs, d.going = nil, nil, d.refs
+	d.mu.Unlock()
 
-func (s *Service) applyDrops(b *dropBatch) {
-	s.drops.mu.Lock()
-	if s.drops.next == b {
-		s.drops.next = nil
-	}
-	s.drops.mu.Unlock()
-	b.answers = newAnswers(len(b.rows) / pairBytes)
-	var some share
+	dense := s.store.entries.Load() <= int64(denseEntries*len(rows)/pairBytes)
+	some := make([]byte, 0, min(len(rows), dropsPerTurn*pairBytes))
 	applySome := func() {
-		some.spread(s.apply(opDrop, some.rows), b.answers, answerBytes)
-		some.rows, some.from = some.rows[:0], some.from[:0]
+		if s.makeRoom() != nil || !s.applyAs(opDrop, some, dense).allReached() {
+			s.gaps.open(s.dropsFromNow())
+		}
+		d.mu.Lock()
+		d.held, some = d.held-len(some)/pairBytes, some[:0]
+		d.mu.Unlock()
+		d.progress.Raise()
 	}
-	for i, row := range opDrop.inKeyOrder(b.rows) {
-		if len(some.from) == dropsPerTurn {
+	for _, row := range opDrop.inKeyOrder(rows) {
+		if some = append(some, row...); len(some) == cap(some) {
 			applySome()
 		}
-		some.add(row, i)
 	}
-	applySome()
-	close(b.done)
+	if len(some) > 0 {
+		applySome()
+	}
+	d.mu.Lock()
+	d.going = nil
+	d.mu.Unlock()
 }
 
-// inKeyOrder is each, in the order of the chunks. The rows of one chunk keep theirs.
+// inKeyOrder is each, in the order of the chunks' first five bytes. The rows of one chunk keep theirs.
 func (o op) inKeyOrder(rows []byte) iter.Seq2[int, []byte] {
+	const numberBits = 24
 	size := o.rowBytes()
-	order := make([]int, len(rows)/size)
+	order := make([]uint64, len(rows)/size)
 	for i := range order {
-		order[i] = i
+		order[i] = placeOf(rows[i*size:])>>8<<numberBits | uint64(i)
 	}
-	slices.SortFunc(order, func(a, b int) int {
-		return cmp.Or(bytes.Compare(rows[a*size:][:idBytes], rows[b*size:][:idBytes]), a-b)
-	})
+	slices.Sort(order)
 	return func(yield func(int, []byte) bool) {
-		for _, i := range order {
-			if !yield(i, rows[i*size:][:size]) {
+		for _, packed := range order {
+			if i := int(packed & (1<<numberBits - 1)); !yield(i, rows[i*size:][:size]) {
 				return
 			}
 		}

@@ -29,6 +29,7 @@ func TestReadsInOrderSeeWhatSingleReadsDo(t *testing.T) {
 			_, err := s.update(func(tx txn) error {
 				ascending := tx
 				ascending.cursor = tx.version.Cursor()
+				ascending.cursor.Dense = rapid.Bool().Draw(t, "dense")
 				defer ascending.cursor.Close()
 				for i, row := range o.inKeyOrder(encodeRows(ids, refs)) {
 					old, err := ascending.get(&ids[i])

@@ -21,5 +21,3 @@ func isOp(request wire.Message, o op) bool {
 	rows, _ := request.(*Rows)
 	return op(rows.GetOp()) == o
 }
-
-const GatherTime = gatherTime

@@ -37,11 +37,14 @@ func (g gap) anySince() int64 { return min(g.since, cmp.Or(g.drops, whole)) }
 
 // missedDrop is the gap that a drop leaves by not arriving. Below format level 4, a nudge has no time for it.
 func (s *Service) missedDrop() gap {
-	missed := noGap
-	if s.followLevel(); s.store.keeps() {
-		missed.drops = s.clock.Now().UnixMilli()
+	if s.followLevel(); !s.store.keeps() {
+		return noGap
 	}
-	return missed
+	return s.dropsFromNow()
+}
+
+func (s *Service) dropsFromNow() gap {
+	return gap{since: whole, kept: true, drops: s.clock.Now().UnixMilli()}
 }
 
 // gaps is this node's own: the one that it is mending, and any that opened meanwhile.

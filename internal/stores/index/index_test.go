@@ -386,7 +386,8 @@ func TestDropsThatComeTogetherAreAllApplied(t *testing.T) {
 			}
 		}
 		all.Wait()
-		require.Equal(t, index.GatherTime, time.Since(began), "each owner makes one batch of them")
+		require.Zero(t, time.Since(began), "no owner makes its senders wait for the batch")
+		c.requireFound(ids[0][kept:], make([]vault.Ref, vault.MaxSlots-kept))
 		c.requireCounts(packs*kept, 0)
 		c.requireFound(ids[0][:kept], refs[0][:kept])
 	})

@@ -63,7 +63,7 @@ func (s *Service) remove(pairs []byte, gone refset.Set) error {
 		return second || isStale(pair)
 	})
 	for part := range slices.Chunk(pairs, dropsPerTurn*pairBytes) {
-		buffered, err := s.store.update(func(t txn) error {
+		_, err := s.store.update(func(t txn) error {
 			l, t.cursor = s.current.Load(), t.version.Cursor()
 			defer t.cursor.Close()
 			for _, pair := range opDrop.inKeyOrder(part) {
@@ -80,10 +80,7 @@ func (s *Service) remove(pairs []byte, gone refset.Set) error {
 			}
 			return nil
 		})
-		if err == nil && buffered >= flushEntries {
-			err = s.flush()
-		}
-		if err != nil {
+		if err = cmp.Or(err, s.makeRoom()); err != nil {
 			return err
 		}
 	}

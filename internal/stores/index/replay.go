@@ -3,7 +3,6 @@ package index
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
@@ -20,7 +19,7 @@ const (
 	firstPageChanges = 1 << 10
 	mostPageChanges  = maxRows
 	// replayMargin is how much sooner than one owner another may have taken a change.
-	replayMargin = resendTime + site.CallTimeout + 10*time.Second
+	replayMargin = max(resendTime, longestGathering) + 2*site.CallTimeout
 )
 
 var journalMethod = wire.NewMethod[JournalRequest, JournalReply]("index.journal", vault.RoleNode, wire.Ordinary)
@@ -172,6 +171,9 @@ func (s *Service) serveJournal(ctx context.Context, from *vault.Identity, reques
 	}
 	if err := s.checkAsked(request.Partitions, request.Digests); err != nil {
 		return nil, err
+	}
+	if request.Before == 0 {
+		s.applyDrops()
 	}
 	missing := s.gaps.all()
 	reply := &JournalReply{WholeUntil: missing.since, Kept: missing.kept, Settled: missing.anySince() == whole && s.patrolIsIdle()}

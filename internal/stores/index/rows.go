@@ -119,24 +119,52 @@ func encodeRows(ids []vault.ChunkID, columns ...[]vault.Ref) []byte {
 	return rows
 }
 
+func (a answers) allReached() bool {
+	for i := range len(a) / answerBytes {
+		if a.status(i) == unreached {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *Service) certainty() status {
+	if s.gaps.wholeUntil() != whole {
+		return unsure
+	}
+	return sure
+}
+
+// acknowledge answers for the rows that this node owns, without reading their entries.
+func (s *Service) acknowledge(o op, rows []byte) answers {
+	l, out, certainty := s.layout(), newAnswers(len(rows)/o.rowBytes()), s.certainty()
+	for i, row := range o.each(rows) {
+		if l.owned[partitionOf(row)] {
+			out.at(i)[0] = certainty
+		}
+	}
+	return out
+}
+
 // apply runs rows on this node's store. Rows that it does not own stay unreached.
 func (s *Service) apply(o op, rows []byte) answers {
-	size, l := o.rowBytes(), s.layout()
-	out, certainty := newAnswers(len(rows)/size), sure
-	if s.gaps.wholeUntil() != whole {
-		certainty = unsure
-	}
 	s.followLevel()
-	if o == opCopied && s.handedOver.Load() {
-		for i, row := range o.each(rows) {
-			if l.owned[partitionOf(row)] {
-				out.set(i, certainty, refIn(row), 0)
-			}
+	if o == opCopied {
+		if s.handedOver.Load() {
+			return s.acknowledge(o, rows)
 		}
-		return out
-	} else if o == opCopied {
 		o = opAdd
 	}
+	if (o == opAdd || o == opRecord) && s.drops.holdsAny(o, rows) { // the slot has been stored again
+		s.applyDrops()
+	}
+	return s.applyAs(o, rows, false)
+}
+
+// applyAs is told whether the rows name many of the entries from their first to their last.
+func (s *Service) applyAs(o op, rows []byte, dense bool) answers {
+	size, l := o.rowBytes(), s.layout()
+	out, certainty := newAnswers(len(rows)/size), s.certainty()
 	touched := refset.Set{}
 	ordered := o.each(rows)
 	mostlyStored := o == opDrop || o == opAdd // other rows are mostly of new chunks, for which the disk is not read
@@ -146,6 +174,7 @@ func (s *Service) apply(o op, rows []byte) answers {
 	run := func(t txn) error {
 		if mostlyStored {
 			t.cursor = t.version.Cursor()
+			t.cursor.Dense = dense
 			defer t.cursor.Close()
 		}
 		for i, row := range ordered {
@@ -162,6 +191,8 @@ func (s *Service) apply(o op, rows []byte) answers {
 			case t.writer != nil:
 				e = o.change(old, row, touched)
 				t.set(id, old, e)
+			case o == opLookup:
+				e = s.drops.leaveOut(e)
 			case o == opNudge && gapIn(row).anySince() == whole: // drops were missed, and it does not say when
 				s.oweRound()
 			case o == opNudge:
@@ -173,7 +204,9 @@ func (s *Service) apply(o op, rows []byte) answers {
 		}
 		return nil
 	}
-	s.store.prefetch(rows, size)
+	if !dense {
+		s.store.prefetch(rows, size)
+	}
 	// After an error the rest of the rows stay unreached, which is all that a caller can use.
 	if o == opLookup || o == opNudge {
 		_ = s.store.view(run)

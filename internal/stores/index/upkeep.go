@@ -32,6 +32,14 @@ func (s *Service) flush() error {
 	return s.store.flush(min(s.clock.Now().UnixMilli(), s.gaps.wholeUntil()))
 }
 
+// makeRoom keeps upkeep from filling the memory that new entries need.
+func (s *Service) makeRoom() error {
+	if s.store.unflushed() < flushEntries {
+		return nil
+	}
+	return s.flush()
+}
+
 func (s *Service) keepFlushed(ctx context.Context) {
 	for ok := true; ok; ok = s.awaitChanges(ctx) && s.awaitIdle(ctx) {
 		s.trimJournal()
