@@ -36,6 +36,9 @@ type cluster struct {
 	siteMap    atomic.Pointer[site.Map]
 	tables     sync.Map
 	tablesRead atomic.Int64
+	traffic    traffic
+	// configure, if set, has its say before each start of a node.
+	configure func(*index.Config)
 	// onCall, if set, sees each call to a node before it leaves.
 	onCall atomic.Pointer[func(from, to *node, method string, request wire.Message)]
 }
@@ -53,7 +56,11 @@ type node struct {
 func (n *node) Map() *site.Map { return n.cluster.siteMap.Load() }
 
 func newCluster(tb testing.TB, cells, nodesPerCell int) *cluster {
-	c := &cluster{tb: tb, net: testnet.New(tb.Context(), cells, nodesPerCell, map[rsm.Machine]rsm.Apply{rsm.Packdir: packdir.Apply})}
+	return newClusterWith(tb, cells, nodesPerCell, nil)
+}
+
+func newClusterWith(tb testing.TB, cells, nodesPerCell int, configure func(*index.Config)) *cluster {
+	c := &cluster{tb: tb, configure: configure, net: testnet.New(tb.Context(), cells, nodesPerCell, map[rsm.Machine]rsm.Apply{rsm.Packdir: packdir.Apply})}
 	c.siteMap.Store(c.net.Map)
 	for _, member := range c.net.Nodes {
 		n := &node{member: member, cluster: c, disk: disktest.New()}
@@ -66,9 +73,13 @@ func newCluster(tb testing.TB, cells, nodesPerCell int) *cluster {
 
 func (n *node) start() {
 	c := n.cluster
-	service, err := index.New(index.Config{
+	config := index.Config{
 		Peers: n, Server: n, Log: n.Log, FS: n.disk, Dir: "index", Clock: &clock.Wall{}, Logger: slog.New(slog.DiscardHandler),
-	})
+	}
+	if c.configure != nil {
+		c.configure(&config)
+	}
+	service, err := index.New(config)
 	require.NoError(c.tb, err)
 	service.SetTables(func(_ context.Context, pack *packdir.Pack) ([]vault.ChunkID, error) {
 		c.tablesRead.Add(1)
@@ -159,13 +170,18 @@ func (c *cluster) awaitRecords() {
 	}
 }
 
+func (n *node) report() *api.NodeReport {
+	report := &api.NodeReport{}
+	n.index.Report(report)
+	return report
+}
+
 func (c *cluster) requireCounts(entries, duplicates uint64) {
 	c.tb.Helper()
 	c.awaitRecords()
 	var sums [vault.Sites][2]uint64
 	for _, n := range c.nodes {
-		report := &api.NodeReport{}
-		n.index.Report(report)
+		report := n.report()
 		require.Empty(c.tb, report.Problems)
 		sums[n.Self().Site][0] += report.IndexEntries
 		sums[n.Self().Site][1] += report.DuplicateChunks
