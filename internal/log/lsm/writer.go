@@ -31,6 +31,13 @@ func (w *Writer) Delete(key []byte) {
 	w.asOf = w.recent.last
 }
 
+// DeleteStored is Delete for a key that the disk is likely to have, and does not ask the filter.
+func (w *Writer) DeleteStored(key []byte) {
+	s := w.recent.layout.seek(key)
+	w.recent.add(&s, nil, 0)
+	w.asOf = w.recent.last
+}
+
 // Publish makes the changes the state at w.Point, and leaves flushing to Save.
 func (w *Writer) Publish() {
 	w.Release()

@@ -20,7 +20,7 @@ const (
 	// A request with fewer than leastGathered drops does not join the others.
 	leastGathered = 128
 	// Drops are applied once none has come for gatherTime, the first has waited longestGathering, or there are mostGathered.
-	gatherTime       = time.Second
+	gatherTime       = 3 * time.Second
 	longestGathering = 30 * time.Second
 	mostGathered     = 512 << 10
 	// A request waits while the owner holds mostHeld.
@@ -74,6 +74,9 @@ func (d *drops) add(rows []byte) bool {
 		d.refs = refset.Set{}
 	}
 	d.refs.Merge(refs)
+	if len(d.rows)+len(rows) > cap(d.rows) {
+		d.rows = slices.Grow(d.rows, min(7*len(d.rows), mostGathered*pairBytes)+len(rows))
+	}
 	d.rows, d.held = append(d.rows, rows...), d.held+len(rows)/pairBytes
 	d.wake.Ring()
 	return true
@@ -137,6 +140,7 @@ func (s *Service) applyDrops() {
 	rows := d.rows
 	d.rows, d.refs, d.going = nil, nil, d.refs
 	d.mu.Unlock()
+	s.recent.forget(d.going)
 
 	dense := s.store.entries.Load() <= int64(denseEntries*len(rows)/pairBytes)
 	some := make([]byte, 0, min(len(rows), dropsPerTurn*pairBytes))
@@ -156,6 +160,9 @@ func (s *Service) applyDrops() {
 	}
 	if len(some) > 0 {
 		applySome()
+	}
+	if len(rows) > 0 {
+		s.recent.wake.Ring() // so that the mark of what is checked passes them
 	}
 	d.mu.Lock()
 	d.going = nil

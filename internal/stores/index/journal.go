@@ -33,6 +33,8 @@ const (
 	checksumAt  = timeAt + 8
 
 	fileChanges = 128 << 10
+	// Upkeep writes its changes out whenever there are bufferedChanges, and uses the same buffer again.
+	bufferedChanges = 32 << 10
 	// A file takes new changes for this part of the time for which they are kept.
 	filesPerLife = 8
 	// Beyond leastKeptChanges, the journal keeps one change for entriesPerChange of the store.
@@ -84,6 +86,7 @@ type journal struct {
 
 	disk  pace.Lock // guards the files, and is held to move kept.first
 	files []journalFile
+	spare []byte
 	tail  vfs.File // the last file, if this run has begun it
 }
 
@@ -162,7 +165,12 @@ func (j *journal) writeOut() error {
 	defer j.disk.Unlock()
 	j.mu.Lock()
 	changes, end := j.pending, j.kept.end
-	j.pending = nil
+	j.pending, j.spare = j.spare, nil
+	if len(changes) < bufferedChanges*changeBytes {
+		j.pending = nil
+	} else if len(changes) < 2*bufferedChanges*changeBytes {
+		j.spare = changes[:0]
+	}
 	j.mu.Unlock()
 	if len(changes) == 0 {
 		return nil

@@ -104,6 +104,7 @@ func (s *Service) keepPatrolling(ctx context.Context) {
 		case <-ctx.Done():
 		case <-s.patrol.wake:
 		case <-turns.C:
+			s.store.dirty.Ring()
 			if stored := s.store.entries.Load(); stored > 0 {
 				s.patrol.order(entriesInATurn(stored))
 			}

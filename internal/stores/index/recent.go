@@ -33,17 +33,24 @@ func (r *recent) note(refs refset.Set, added bool) {
 	if len(refs) == 0 {
 		return
 	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
 	r.wake.Ring()
-	if r.older.Subtract(refs); !added {
-		r.newer.Subtract(refs)
+	if !added {
+		r.forget(refs)
 		return
 	}
-	if r.newer == nil {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.older.Subtract(refs); r.newer == nil {
 		r.newer = refset.Set{}
 	}
 	r.newer.Merge(refs)
+}
+
+func (r *recent) forget(dropped refset.Set) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.older.Subtract(dropped)
+	r.newer.Subtract(dropped)
 }
 
 // spare takes the recent refs out of refs.

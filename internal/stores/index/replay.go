@@ -99,6 +99,7 @@ func (s *Service) takeChanges(ctx context.Context, page *JournalReply, gone refs
 	if len(gone) > stepEntries { // whatever is added in vain goes again once its grace is over
 		clear(gone)
 	}
+	s.taken.Add(int64(len(page.Dropped) / pairBytes))
 	dropped, err := s.purge(ctx, page.Dropped)
 	if err != nil {
 		s.patrol.goAhead()

@@ -166,6 +166,9 @@ func (s *Service) applyAs(o op, rows []byte, dense bool) answers {
 	size, l := o.rowBytes(), s.layout()
 	out, certainty := newAnswers(len(rows)/size), s.certainty()
 	touched := refset.Set{}
+	if dense && o == opDrop { // applyDrops has noted them all at once
+		touched = nil
+	}
 	ordered := o.each(rows)
 	mostlyStored := o == opDrop || o == opAdd // other rows are mostly of new chunks, for which the disk is not read
 	if mostlyStored {
@@ -225,7 +228,7 @@ func (s *Service) applyAs(o op, rows []byte, dense bool) answers {
 	return out
 }
 
-// change returns what a row makes of an entry, and adds a ref that comes or goes to touched.
+// change returns what a row makes of an entry, and adds a ref that comes or goes to touched, unless that is nil.
 func (o op) change(e entry, row []byte, touched refset.Set) entry {
 	ref := refAt(row[idBytes:])
 	had := e.has(ref)
@@ -242,7 +245,7 @@ func (o op) change(e entry, row []byte, touched refset.Set) entry {
 	case had:
 		e = e.ledBy(ref)
 	}
-	if had != e.has(ref) {
+	if had != e.has(ref) && touched != nil {
 		touched.Add(ref)
 	}
 	return e

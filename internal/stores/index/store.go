@@ -132,25 +132,16 @@ func (s *store) marks() marks {
 	return s.counts.marks
 }
 
-// mark changes the marks, and has them saved.
+// mark changes the marks. They are worth no flush of their own, and wait for the next, or for the patrol's turn.
 func (s *store) mark(change func(*marks)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	change(&s.counts.marks)
 	s.noted = true
-	s.dirty.Ring()
 }
 
-// markChecked is worth a flush of its own only once it has caught up.
 func (s *store) markChecked(number uint64) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if number > s.counts.checked {
-		if s.counts.checked = number; number == s.journal.extent().end {
-			s.noted = true
-			s.dirty.Ring()
-		}
-	}
+	s.mark(func(m *marks) { m.checked = max(m.checked, number) })
 }
 
 func (s *store) unflushed() int {
@@ -218,7 +209,7 @@ func (t txn) set(id *vault.ChunkID, old, e entry) {
 	if e.winner.IsZero() {
 		s.counts.entries--
 		s.deletions++
-		t.writer.Delete(id[:])
+		t.delete(id[:])
 		return
 	}
 	if old.winner.IsZero() {
@@ -226,6 +217,14 @@ func (t txn) set(id *vault.ChunkID, old, e entry) {
 	}
 	s.value = e.append(s.value[:0])
 	t.writer.Set(id[:], s.value)
+}
+
+func (t txn) delete(key []byte) {
+	if t.cursor != nil && t.cursor.Dense {
+		t.writer.DeleteStored(key)
+	} else {
+		t.writer.Delete(key)
+	}
 }
 
 // notePair brings the digest and the journal up to date. An entry gains or loses one ref at a time.

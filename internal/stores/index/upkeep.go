@@ -34,10 +34,13 @@ func (s *Service) flush() error {
 
 // makeRoom keeps upkeep from filling the memory that new entries need.
 func (s *Service) makeRoom() error {
-	if s.store.unflushed() < flushEntries {
-		return nil
+	if s.store.unflushed() >= flushEntries {
+		return s.flush()
 	}
-	return s.flush()
+	if j := &s.store.journal; j.extent().end-j.written() >= bufferedChanges {
+		s.store.writeJournal()
+	}
+	return nil
 }
 
 func (s *Service) keepFlushed(ctx context.Context) {
@@ -128,6 +131,7 @@ func (s *Service) keepWhole(ctx context.Context) {
 	for s.gaps.wake.Wait(ctx) {
 		s.followLevel()
 		var missed gap
+		began, taken := time.Now(), s.taken.Load()
 		refill := func() error {
 			missed = s.gaps.take()
 			return s.refill(ctx, missed)
@@ -139,6 +143,9 @@ func (s *Service) keepWhole(ctx context.Context) {
 			return
 		}
 		s.gaps.mended()
+		if taken = s.taken.Load() - taken; taken > 0 {
+			s.logger.Info("the index has caught up", "standby", s.isStandby, "changes read", taken, "took", time.Since(began))
+		}
 		if missed.since != whole { // or the next start would find the same gap
 			s.store.mark(func(*marks) {})
 		}
