@@ -272,7 +272,7 @@ func (n *node) openRebuild() error {
 func (n *node) openStorage() (err error) {
 	if n.index, err = index.New(index.Config{
 		Peers: n.gated, Server: n.server, Log: n.cell, FS: n.host.FS, Dir: n.dir("index"), Standby: true, Disguise: index.NewDisguise(n.config.Derive(indexNames)),
-		Clock: &n.clock, Logger: n.logger, Clients: n.clients, Stop: n.abandon, Level: n.level.Reached,
+		Clock: &n.clock, Logger: n.logger, Clients: n.clients, Stop: n.abandon, Level: n.level.Reached, Turn: n.host.IndexTurn,
 	}); err != nil {
 		return err
 	}

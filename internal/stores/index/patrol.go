@@ -43,7 +43,8 @@ func keyAt(place uint64) []byte {
 
 // patrol is how far it should go now, besides the round that the store says is owed.
 type patrol struct {
-	wake pace.Bell
+	wake     pace.Bell
+	interval time.Duration
 
 	mu      sync.Mutex
 	entries int64  // that it may read
@@ -92,7 +93,7 @@ func (s *Service) patrolIsIdle() bool {
 }
 
 func (s *Service) keepPatrolling(ctx context.Context) {
-	turns := time.NewTicker(turnInterval)
+	turns := time.NewTicker(s.patrol.interval)
 	defer turns.Stop()
 	for ctx.Err() == nil {
 		if !s.patrolIsIdle() { // a stale entry only costs a claim that misses

@@ -21,6 +21,8 @@ const (
 	// Changes are flushed at flushEntries, and no more are taken past maxBuffered.
 	flushEntries = 512 << 10
 	maxBuffered  = 2 * flushEntries
+	// An idle node that crashes checks up to recheckedChanges again.
+	recheckedChanges = 1 << 10
 )
 
 const (
@@ -46,12 +48,13 @@ type store struct {
 	keeping atomic.Bool // the format level allows a journal, and the summary's cache
 	summing pace.Lock
 
-	mu        sync.Mutex // the writer's
-	counts    *summary
-	noted     bool  // the summary needs a flush even if no entry has changed
-	now       int64 // when the update under way began
-	deletions int64 // since the last full compaction
-	value     []byte
+	mu           sync.Mutex // the writer's
+	counts       *summary
+	noted        bool  // the summary needs a flush even if no entry has changed
+	now          int64 // when the update under way began
+	savedChecked uint64
+	deletions    int64 // since the last full compaction
+	value        []byte
 	// contested holds the entries that have losers, or as many as it may.
 	contested map[vault.ChunkID]entry
 
@@ -140,8 +143,13 @@ func (s *store) mark(change func(*marks)) {
 	s.noted = true
 }
 
+// markChecked asks for a flush only if that spares a start many changes.
 func (s *store) markChecked(number uint64) {
-	s.mark(func(m *marks) { m.checked = max(m.checked, number) })
+	s.mark(func(m *marks) {
+		if m.checked = max(m.checked, number); m.checked >= s.savedChecked+recheckedChanges {
+			s.dirty.Ring()
+		}
+	})
 }
 
 func (s *store) unflushed() int {
@@ -155,7 +163,7 @@ func (s *store) unflushed() int {
 func (s *store) use(db *lsm.Store, counts *summary) *lsm.Store {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.counts, s.deletions = counts, 0
+	s.counts, s.deletions, s.savedChecked = counts, 0, counts.checked
 	clear(s.contested)
 	s.publishCounts()
 	return s.db.Swap(db)
@@ -286,6 +294,7 @@ func (s *store) flush(wholeUntil int64) error {
 		s.mu.Lock()
 		if db.Unflushed() > 0 || s.noted && s.keeps() {
 			s.counts.wholeUntil, s.counts.journal, s.noted = wholeUntil, s.journal.extent(), false
+			s.savedChecked = s.counts.checked
 			w := db.Begin()
 			w.Note = s.counts.encode(s.keeps())
 			w.Publish()

@@ -35,6 +35,7 @@ func (w *world) checkCalm(ctx context.Context) {
 		w.look(func(all states) { err = errors.Join(err, w.untidy(all)) })
 		if err == nil {
 			w.checkReplicas()
+			w.checkIndex(ctx, admin)
 			return
 		} else if time.Now().After(limit) {
 			w.fail(history.WorkResumes, "long after the faults: %v", err)

@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"context"
 	"time"
 
+	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/node/check"
 	"github.com/lockvault/lockvault/internal/tools/bench/history"
 )
@@ -41,6 +43,35 @@ func (w *world) checkRoutine() {
 			return
 		} else if time.Now().After(limit) {
 			w.fail(history.WorkResumes, "%v has ended no daily check since the faults", stuck)
+			return
+		}
+	}
+}
+
+// indexTurn has the index's patrol go round through the storm, in one seed of four.
+func (w *world) indexTurn() time.Duration {
+	if w.seed%4 != 2 {
+		return 0
+	}
+	return 2 * time.Second
+}
+
+// checkIndex demands that the two sites, which keep the same chunks by now, come to index the same number, and no more than they keep.
+func (w *world) checkIndex(ctx context.Context, admin *client.Client) {
+	if w.indexTurn() == 0 {
+		return
+	}
+	for limit := time.Now().Add(patience); ; time.Sleep(time.Second) {
+		status, err := admin.Status(ctx)
+		if err != nil {
+			w.fail(history.WorkResumes, "long after the faults: %v", err)
+			return
+		}
+		east, west := status.Sites[0], status.Sites[1]
+		if east.IndexEntries == west.IndexEntries && east.IndexEntries <= min(east.Chunks, west.Chunks) {
+			return
+		} else if time.Now().After(limit) {
+			w.fail(history.WorkResumes, "the sites keep %d and %d chunks, and index %d and %d", east.Chunks, west.Chunks, east.IndexEntries, west.IndexEntries)
 			return
 		}
 	}
