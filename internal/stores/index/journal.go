@@ -185,8 +185,10 @@ func (j *journal) writeOut() error {
 func (j *journal) write(changes []byte, first uint64) (err error) {
 	if j.tail == nil || first-j.files[len(j.files)-1].first >= fileChanges {
 		j.closeTail()
-		if err := folder.Make(j.fs, j.dir); err != nil {
-			return err
+		if _, err := j.fs.Stat(j.dir); err != nil {
+			if err := cmp.Or(j.fs.MkdirAll(j.dir, 0o700), folder.Sync(j.fs, j.fs.PathDir(j.dir))); err != nil {
+				return err
+			}
 		}
 		f := journalFile{first, change(changes).time()}
 		tail, err := j.fs.Create(j.path(f), vfs.WriteCategoryUnspecified)
