@@ -213,12 +213,12 @@ type pendingJSON struct {
 }
 
 type rulesJSON struct {
-	Sources []string          `json:"sources"`
-	Zone    string            `json:"zone"`
-	KeepAll string            `json:"keep_all"`
-	Keep    map[string]uint32 `json:"keep"`
-	Lock    map[string]string `json:"lock"`
-	Critical bool `json:"critical,omitempty"`
+	Sources  []string          `json:"sources"`
+	Zone     string            `json:"zone"`
+	KeepAll  string            `json:"keep_all"`
+	Keep     map[string]uint32 `json:"keep"`
+	Lock     map[string]string `json:"lock"`
+	Critical bool              `json:"critical,omitempty"`
 }
 
 func rulesAsJSON(r *client.PolicyRules) *rulesJSON {
