@@ -48,6 +48,7 @@ type Cell interface {
 	Run(context.Context) error
 	CaughtUp() <-chan struct{}
 	Announced() uint64
+	Committed() uint64
 	Confirm() error
 	Life() uint64
 	EndLife()

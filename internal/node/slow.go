@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/node/rebuild"
 	"github.com/lockvault/lockvault/internal/node/status"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 	"github.com/lockvault/lockvault/internal/stores/peers"
@@ -16,7 +17,15 @@ import (
 const probeFile = "probe"
 
 func (n *node) slowness() *peers.Slowness {
-	return &peers.Slowness{TryDisk: n.tryDisk, ProcessorTime: status.ProcessorTime, OnSlow: n.noteSlow}
+	return &peers.Slowness{TryDisk: n.tryDisk, ProcessorTime: status.ProcessorTime, Replica: n.replicaProgress, OnSlow: n.noteSlow}
+}
+
+// replicaProgress tells of none while the node is catching up, since it then turns callers away as it is.
+func (n *node) replicaProgress() (applied, committed uint64) {
+	if n.rebuild.Stage() < rebuild.Stage_OPEN {
+		return 0, 0
+	}
+	return n.cell.Applied(), n.cell.Committed()
 }
 
 // tryDisk tries the disks that backups wait for.
@@ -45,7 +54,7 @@ func (n *node) noteSlow(id vault.NodeID, slow bool) {
 			n.cell.Depose(id)
 		}
 	case slow:
-		n.logger.Warn("demoted: this node answers far later than its cellmates")
+		n.logger.Warn("demoted: this node answers, or applies the log, far later than its cellmates")
 		n.server.HangUpOnClients()
 	default:
 		n.logger.Info("no longer slow")

@@ -94,6 +94,7 @@ type Cell struct {
 	lending  sync.RWMutex // held for reading while the state is sent to a node that has asked for it
 
 	announced atomic.Uint64 // see Announced
+	committed atomic.Uint64 // see Committed
 
 	mu       sync.Mutex // guards what follows, and is taken after a replica's
 	standing *Standing  // the answer to polls until the replica starts
@@ -220,6 +221,9 @@ func (c *Cell) Snapshot() (rsm.Reader, func()) {
 
 // Applied implements rsm.Log.
 func (c *Cell) Applied() uint64 { return c.disk.state.Point().Index }
+
+// Committed returns the highest index that this node knows to be committed. It never waits.
+func (c *Cell) Committed() uint64 { return c.committed.Load() }
 
 // WaitApplied implements rsm.Log.
 func (c *Cell) WaitApplied(ctx context.Context, index uint64) error {

@@ -108,6 +108,7 @@ func (r *replica) do(f func()) bool {
 	for r.startRound(); r.raft.HasReady(); r.startRound() {
 		r.dispatch(r.raft.Ready())
 	}
+	r.committed.Store(max(r.commit, r.leaderCommit))
 	r.flushLinks()
 	r.schedule()
 	return true

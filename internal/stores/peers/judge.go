@@ -11,6 +11,7 @@ import (
 // A node is slow if, in half of the last rounds, it took far longer over a probe than all but two of its fellows. Why
 // it did is not asked, with one exception. A node that does as much work as the busiest of them is busy, and its waits
 // for a processor do not count: its clients would only make the next node as busy.
+// A node is slow too if its replica is far further behind the log than theirs, since its backups wait for that.
 const (
 	judgedRounds = 8
 	lateRounds   = judgedRounds / 2
@@ -20,6 +21,9 @@ const (
 	leastFellows = 3
 	// leastLateness is how much later than its fellows a slow node is, however quick they are.
 	leastLateness = 15 * time.Millisecond
+	// leastBehind is the same for its replica, which rests when it may, and a backlog is behindFactor times theirs.
+	leastBehind  = time.Second
+	behindFactor = 4
 	// A probe waits for a processor so many times at the node that answers it.
 	waitsPerProbe = 4
 )
@@ -34,6 +38,8 @@ type reading struct {
 func (r reading) latest() time.Duration { return r.waits[len(r.waits)-1] }
 
 func (r reading) late() time.Duration { return time.Duration(r.reply.GetLate()) }
+
+func (r reading) behind() time.Duration { return time.Duration(r.reply.GetBehind()) }
 
 // usual is the wait that lateRounds of the rounds have reached.
 func (r reading) usual() time.Duration { return nthWorst(slices.Clone(r.waits), lateRounds) }
@@ -69,6 +75,7 @@ func someLag(self reading, mates []reading) bool {
 // slowAmong returns the cellmates that are slow.
 func slowAmong(self reading, mates []reading) (slow []reading) {
 	allowed := allowance(nthWorst(measure(mates, reading.usual), maxSlow+1), self, mates)
+	backlog := leastBehind + allowed + behindFactor*nthWorst(measure(mates, reading.behind), maxSlow+1)
 	busiest := self.reply.GetLoad()
 	for _, r := range mates {
 		busiest = max(busiest, r.reply.GetLoad())
@@ -78,7 +85,7 @@ func slowAmong(self reading, mates []reading) (slow []reading) {
 		if load := r.reply.GetLoad(); load == 0 || 3*load >= 2*busiest {
 			excused = waitsPerProbe * r.late()
 		}
-		if len(r.waits) >= leastRounds && r.usual() > allowed+excused {
+		if len(r.waits) >= leastRounds && (r.usual() > allowed+excused || r.behind() > backlog) {
 			slow = append(slow, r)
 		}
 	}

@@ -19,6 +19,12 @@ func probed(late int, load uint32, waits ...int) reading {
 	return r
 }
 
+func behindBy(seconds int) reading {
+	r := probed(10, 900, 2)
+	r.reply.Behind = int64(seconds) * int64(time.Second)
+	return r
+}
+
 func TestANodeIsSlowOnlyBesideFellowsThatAreNot(t *testing.T) {
 	quick, starved := probed(10, 300, 2), probed(90, 100, 47, 2, 50, 54)
 	for name, c := range map[string]struct {
@@ -34,6 +40,8 @@ func TestANodeIsSlowOnlyBesideFellowsThatAreNot(t *testing.T) {
 		"it is the busiest, and its disk lags": {quick, quick, []reading{probed(20, 900, 450)}, []vault.NodeID{1}},
 		"its release tells of no load":         {quick, quick, []reading{probed(90, 0, 200)}, nil},
 		"this node is the starved one":         {starved, quick, []reading{probed(10, 100, 95)}, nil},
+		"it answers, and its replica lags":     {quick, quick, []reading{behindBy(2)}, []vault.NodeID{1}},
+		"all replicas lag":                     {quick, behindBy(3), []reading{behindBy(10)}, nil},
 		"all wait for processors":              {quick, probed(200, 100, 10), []reading{probed(400, 20, 200)}, nil},
 		"all disks are slow, and its the most": {quick, probed(0, 100, 450), []reading{probed(0, 100, 1970)}, nil},
 	} {

@@ -105,7 +105,9 @@ type ProbeReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Late  int64                  `protobuf:"varint,1,opt,name=late,proto3" json:"late,omitempty"` // the longest that it has lately waited for a processor, in nanoseconds
 	// The thousandths of a processor that it has lately used, plus one. It is 0 below format level 4.
-	Load          uint32 `protobuf:"varint,2200,opt,name=load,proto3" json:"load,omitempty"`
+	Load uint32 `protobuf:"varint,2200,opt,name=load,proto3" json:"load,omitempty"`
+	// For how long, in nanoseconds, its replica has lacked an entry that it knows to be committed. It is 0 below format level 4.
+	Behind        int64 `protobuf:"varint,2201,opt,name=behind,proto3" json:"behind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -150,6 +152,13 @@ func (x *ProbeReply) GetLate() int64 {
 func (x *ProbeReply) GetLoad() uint32 {
 	if x != nil {
 		return x.Load
+	}
+	return 0
+}
+
+func (x *ProbeReply) GetBehind() int64 {
+	if x != nil {
+		return x.Behind
 	}
 	return 0
 }
@@ -353,11 +362,12 @@ const file_internal_stores_peers_peers_proto_rawDesc = "" +
 	"!internal/stores/peers/peers.proto\x12\x0flockvault.peers\"\x06\n" +
 	"\x04Ping\"\x1b\n" +
 	"\x05Probe\x12\x12\n" +
-	"\x04disk\x18\x01 \x01(\bR\x04disk\"5\n" +
+	"\x04disk\x18\x01 \x01(\bR\x04disk\"N\n" +
 	"\n" +
 	"ProbeReply\x12\x12\n" +
 	"\x04late\x18\x01 \x01(\x03R\x04late\x12\x13\n" +
-	"\x04load\x18\x98\x11 \x01(\rR\x04load\"8\n" +
+	"\x04load\x18\x98\x11 \x01(\rR\x04load\x12\x17\n" +
+	"\x06behind\x18\x99\x11 \x01(\x03R\x06behind\"8\n" +
 	"\bSlowVote\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x18\n" +
 	"\acarried\x18\x02 \x01(\bR\acarried\"\xad\x01\n" +

@@ -35,10 +35,10 @@ type node struct {
 // simulate gives a test two cells of three nodes at each site. Nodes 0 to 2 are
 // cell 0 at the first site, 3 to 5 its twin, and so on.
 func simulate(t *testing.T, test func(t *testing.T, network *testnet.Memory, nodes []*node)) {
-	simulateCells(t, 2, 3, nil, test)
+	simulateCells(t, 2, 3, func(int) *peers.Slowness { return nil }, test)
 }
 
-func simulateCells(t *testing.T, cells, size int, slowness *peers.Slowness, test func(t *testing.T, network *testnet.Memory, nodes []*node)) {
+func simulateCells(t *testing.T, cells, size int, slowness func(node int) *peers.Slowness, test func(t *testing.T, network *testnet.Memory, nodes []*node)) {
 	synctest.Test(t, func(t *testing.T) {
 		trust, err := pki.NewTrust(make([]byte, 16), [32]byte{1}, [32]byte{2})
 		require.NoError(t, err)
@@ -54,7 +54,7 @@ func simulateCells(t *testing.T, cells, size int, slowness *peers.Slowness, test
 			n := &node{server: wire.NewServer(wire.ServerConfig{TLS: trust.ServerTLS(credential), Identify: pki.Identify})}
 			n.Peers = peers.New(peers.Config{
 				Identity: &identity, Map: m, Server: n.server, Network: network, TLS: trust.ClientTLS(credential), Identify: pki.Identify,
-				Slowness: slowness,
+				Slowness: slowness(i),
 			})
 			count.Handle(n.server, func(_ context.Context, _ *vault.Identity, in *peers.Ping) (*peers.Ping, error) {
 				n.calls.Add(1)
@@ -124,11 +124,47 @@ func TestWhoeverFindsANodeStoppedTellsItsCell(t *testing.T) {
 	})
 }
 
+// slownessOf is for a node whose log commits an entry each millisecond, and whose replica applies it so much later.
+func slownessOf(disk func(), behind time.Duration) *peers.Slowness {
+	return &peers.Slowness{
+		TryDisk: disk, ProcessorTime: func() time.Duration { return 0 }, OnSlow: func(vault.NodeID, bool) {},
+		Replica: func() (applied, committed uint64) {
+			return uint64(time.Now().Add(-behind).UnixMilli()), uint64(time.Now().UnixMilli())
+		},
+	}
+}
+
+func TestANodeWhoseReplicaFallsBehindIsDemotedUnlessAllDo(t *testing.T) {
+	for _, all := range []bool{false, true} {
+		lagging := func(node int) *peers.Slowness {
+			if all || node == 2 {
+				return slownessOf(func() {}, 5*time.Second)
+			}
+			return slownessOf(func() {}, 100*time.Millisecond)
+		}
+		simulateCells(t, 1, 8, lagging, func(t *testing.T, _ *testnet.Memory, nodes []*node) {
+			for _, n := range nodes {
+				n.Map().Settings.FormatLevel = uint32(vault.LineLevel)
+			}
+			for range 100 {
+				for _, member := range nodes[0].Members() {
+					require.Zero(t, call(t, nodes[0].Node(member.NodeID())))
+				}
+				time.Sleep(100 * time.Millisecond)
+			}
+			for i, n := range nodes {
+				require.Equal(t, i == 2 && !all, n.Demoted(), "node %d", i)
+			}
+			require.Equal(t, !all, wire.Slow(nodes[8].Node(3)), "the twin knows")
+		})
+	}
+}
+
 func TestAnEvenlyOverloadedCellSendsNoProbes(t *testing.T) {
 	write := wire.NewMethod[peers.Ping, peers.Ping]("write", vault.RoleNode, wire.Prompt)
 	for _, syncTime := range []time.Duration{time.Millisecond, 200 * time.Millisecond, 700 * time.Millisecond} {
 		disk := func() { time.Sleep(syncTime) }
-		simulateCells(t, 1, 8, &peers.Slowness{TryDisk: disk, ProcessorTime: func() time.Duration { return 0 }}, func(t *testing.T, _ *testnet.Memory, nodes []*node) {
+		simulateCells(t, 1, 8, func(int) *peers.Slowness { return slownessOf(disk, 0) }, func(t *testing.T, _ *testnet.Memory, nodes []*node) {
 			var others atomic.Int64
 			for _, n := range nodes {
 				write.Handle(n.server, func(_ context.Context, _ *vault.Identity, in *peers.Ping) (*peers.Ping, error) {

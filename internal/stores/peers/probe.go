@@ -3,7 +3,6 @@ package peers
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/batch"
@@ -11,12 +10,8 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
-const (
-	// diskRest is the least time between two of the syncs that probes cost a node, however many probe it.
-	diskRest = 50 * time.Millisecond
-	// loadSpan is the least time over which a node measures its use of processors.
-	loadSpan = 200 * time.Millisecond
-)
+// diskRest is the least time between two of the syncs that probes cost a node, however many probe it.
+const diskRest = 50 * time.Millisecond
 
 var (
 	probe       = wire.NewMethod[Probe, ProbeReply]("peers.probe", vault.RoleNode, wire.AnyStage)
@@ -38,33 +33,10 @@ func (p *Peers) serveProbes() {
 		}
 		reply := &ProbeReply{Late: int64(p.lateness.Worst())}
 		if p.Map().Level() >= vault.LineLevel {
-			reply.Load = p.load.thousandths.Load() + 1
+			reply.Load, reply.Behind = p.vitals.load.Load()+1, p.vitals.behind.Load()
 		}
 		return reply, err
 	})
-}
-
-// load is how much of a processor this process has lately used.
-type load struct {
-	thousandths atomic.Uint32
-	last        atomic.Pointer[loadSample]
-}
-
-type loadSample struct {
-	at   time.Time
-	used time.Duration
-}
-
-// sample is called with every incoming call, so an idle node pays nothing.
-func (l *load) sample(processorTime func() time.Duration) {
-	last := l.last.Load()
-	if last != nil && time.Since(last.at) < loadSpan {
-		return
-	}
-	next := &loadSample{time.Now(), processorTime()}
-	if l.last.CompareAndSwap(last, next) && last != nil {
-		l.thousandths.Store(uint32(1000 * float64(next.used-last.used) / float64(next.at.Sub(last.at))))
-	}
 }
 
 // gauge probes one node during a watch, with one probe under way at most.
