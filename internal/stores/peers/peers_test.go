@@ -124,6 +124,8 @@ func TestWhoeverFindsANodeStoppedTellsItsCell(t *testing.T) {
 	})
 }
 
+var write = wire.NewMethod[peers.Ping, peers.Ping]("write", vault.RoleNode, wire.Prompt)
+
 // slownessOf is for a node whose log commits an entry each millisecond, and whose replica applies it so much later.
 func slownessOf(disk func(), behind time.Duration) *peers.Slowness {
 	return &peers.Slowness{
@@ -160,8 +162,34 @@ func TestANodeWhoseReplicaFallsBehindIsDemotedUnlessAllDo(t *testing.T) {
 	}
 }
 
+func TestANodeThatIsSlowOnlyUnderLoadReturnsEverMoreSeldom(t *testing.T) {
+	var loaded atomic.Bool
+	disk := func(node int) {
+		if node == 2 && loaded.Load() {
+			time.Sleep(time.Second)
+		}
+	}
+	slowness := func(node int) *peers.Slowness { return slownessOf(func() { disk(node) }, 0) }
+	simulateCells(t, 1, 8, slowness, func(t *testing.T, _ *testnet.Memory, nodes []*node) {
+		write.Handle(nodes[2].server, func(_ context.Context, _ *vault.Identity, in *peers.Ping) (*peers.Ping, error) {
+			disk(2)
+			return in, nil
+		})
+		returns := 0
+		for began := time.Now(); time.Since(began) < 2*time.Minute; time.Sleep(100 * time.Millisecond) {
+			if back := !nodes[2].Demoted(); loaded.Swap(back) != back && back {
+				returns++
+			}
+			_, _ = write.Call(t.Context(), nodes[0].Node(3), &peers.Ping{}) // its demotion fails the call
+		}
+		require.Equal(t, 4, returns, "at the start, and after 10, 20 and 40 s")
+		loaded.Store(false)
+		time.Sleep(3 * time.Minute)
+		require.False(t, nodes[2].Demoted())
+	})
+}
+
 func TestAnEvenlyOverloadedCellSendsNoProbes(t *testing.T) {
-	write := wire.NewMethod[peers.Ping, peers.Ping]("write", vault.RoleNode, wire.Prompt)
 	for _, syncTime := range []time.Duration{time.Millisecond, 200 * time.Millisecond, 700 * time.Millisecond} {
 		disk := func() { time.Sleep(syncTime) }
 		simulateCells(t, 1, 8, func(int) *peers.Slowness { return slownessOf(disk, 0) }, func(t *testing.T, _ *testnet.Memory, nodes []*node) {

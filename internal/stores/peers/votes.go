@@ -79,11 +79,17 @@ func (p *Peers) countVotes(id vault.NodeID, at vault.Site, needed int) {
 	c.mu.Lock()
 	voted := c.voters[id].within(voteLife) >= needed || id == p.identity.Node && time.Since(c.toldSlow) < voteLife
 	c.mu.Unlock()
-	was := wire.Slow(p.Node(id))
-	slow := voted && (was || len(p.demotedAt(at)) < maxSlow)
+	was, demoted, probation := wire.Slow(p.Node(id)), len(p.demotedAt(at)), p.probations[id]
+	slow := (voted || time.Now().Before(probation.until)) && (was || demoted < maxSlow)
 	if slow == was || p.life.Err() != nil {
 		return
 	}
+	if !slow {
+		probation.back = time.Now()
+	} else if demoted == 0 { // nodes that may be well again must leave a place for one that is not
+		time.AfterFunc(probation.begin(time.Now()), func() { p.countVotes(id, at, needed) })
+	}
+	p.probations[id] = probation
 	if id == p.identity.Node {
 		p.local.demoted.Store(slow)
 	} else if n := p.node(id); n != nil {

@@ -29,6 +29,7 @@ var askToWatch = wire.NewMethod[Ping, Ping]("peers.askForProbe", vault.RoleNode,
 
 func (p *Peers) watchForSlowness() {
 	p.watches, p.slowVotes.voters = make(chan bool), map[vault.NodeID]recent{}
+	p.probations = map[vault.NodeID]probation{}
 	p.serveProbes()
 	voteSlow.Handle(p.server, p.serveVote)
 	askToWatch.Handle(p.server, func(context.Context, *vault.Identity, *Ping) (*Ping, error) {
