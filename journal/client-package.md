@@ -10,6 +10,9 @@
 
 The client is 27.6 MB for Windows. Its Debian package is 9.7 MB, and 28.4 MB once installed with the manual. The full package now installs 89 MB. `packaging/build-client` fails at 29 MB a program, and CI runs it.
 
+The archive's commands then took it past that limit, to 29.03 MB. The help's layout was a `text/template`, which finds methods by name, so the linker kept every exported method of every type.
+As a plain function it prints the same, and the program has 22.7 MB.
+
 It keeps every command that needs only the `client` package, such as `status`, `report` and `erase`, since an officer's laptop runs those.
 `credential` went with the server, because its check of names is the node's. `dashboard` went because it links Prometheus.
 

@@ -33,31 +33,6 @@ type commandGroup struct {
 	commands []*cobra.Command
 }
 
-// usageTemplate is cobra's layout with the examples last, where a reader's eye ends.
-const usageTemplate = `Usage:
-  {{if .HasAvailableSubCommands}}{{.CommandPath}} COMMAND{{else}}{{.UseLine}}{{end}}
-{{- $all := .Commands}}{{range $group := .Groups}}
-
-{{.Title}}{{range $all}}{{if and (eq .GroupID $group.ID) .IsAvailableCommand}}
-  {{rpad .Name .NamePadding}} {{.Short}}{{end}}{{end}}{{end}}
-{{- if and .HasAvailableSubCommands (not .AllChildCommandsHaveGroup)}}
-
-{{if .Groups}}Other commands:{{else}}Commands:{{end}}{{range $all}}{{if and (eq .GroupID "") .IsAvailableCommand}}
-  {{rpad .Name .NamePadding}} {{.Short}}{{end}}{{end}}{{end}}
-{{- if .HasAvailableLocalFlags}}
-
-Flags:
-{{.LocalFlags.FlagUsages | trimTrailingWhitespaces}}{{end}}
-{{- if .HasAvailableInheritedFlags}}
-
-Global flags:
-{{.InheritedFlags.FlagUsages | trimTrailingWhitespaces}}{{end}}
-{{- if .HasExample}}
-
-Examples:
-{{.Example}}{{end}}
-`
-
 func (a *app) rootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:     "lockvault",
@@ -73,7 +48,7 @@ func (a *app) rootCommand() *cobra.Command {
 	root.SetIn(a.stdin)
 	root.SetOut(a.stdout)
 	root.SetErr(a.stderr)
-	root.SetUsageTemplate(usageTemplate)
+	root.SetUsageFunc(printUsage)
 
 	flags := root.PersistentFlags()
 	flags.StringVar(&a.configPath, "config", "", "the client's config `FILE` (default $LOCKVAULT_CONFIG)")
