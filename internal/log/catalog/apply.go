@@ -110,7 +110,7 @@ func Apply(store rsm.Writer, at *rsm.Entry, raw []byte) ([]byte, error) {
 	if m.meta != before {
 		m.Set(m.key(metaTable), m.meta.append(append(m.borrow(metaBytes)[:0], m.version)))
 	}
-	m.Writer, m.at = nil, nil
+	m.Writer, m.at, m.filing = nil, nil, Backup{}
 	machines.Put(m)
 	return result, err
 }

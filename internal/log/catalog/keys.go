@@ -50,6 +50,7 @@ func Uses() []rsm.Use {
 		{Prefix: dueTable.key(), ScanOnly: true},
 		{Prefix: orderTable.key(), ScanOnly: true},
 		{Prefix: sourceTable.key(), ScanOnly: true},
+		{Prefix: seriesTable.key(), ScanOnly: true},
 		{Prefix: nameTable.key(), ScanOnly: true},
 		{Prefix: dependentTable.key(), ScanOnly: true},
 		{Prefix: looseTable.key(), ScanOnly: true},

@@ -19,6 +19,8 @@ var machines = sync.Pool{New: func() any { return new(machine) }}
 type scratch struct {
 	used  int
 	space [scratchBytes]byte
+	// filing is the record that add is filing.
+	filing Backup
 }
 
 func (s *scratch) borrow(size int) []byte {

@@ -20,6 +20,16 @@ const seriesTable table = 'Z'
 
 func seriesKey(source string, series uint32) key { return seriesTable.key().name(source).u32(series) }
 
+// seriesOpening returns the order that a source's index noted as it opened, or nil. The table is only scanned, since a hash
+// of all its keys would cost each new backup more than this costs the few that ask.
+func seriesOpening(r rsm.Reader, source string) []byte {
+	opened := seriesTable.key().name(source)
+	for _, order := range r.Scan(opened, append(slices.Clip(opened), 0)) {
+		return slices.Clone(order)
+	}
+	return nil
+}
+
 // LastIn returns the last backup in a scope, parked or not, or nil.
 func LastIn(r rsm.Reader, s Scope) *Backup { return LastBefore(r, s, nil) }
 
@@ -74,7 +84,7 @@ func committedBefore(r rsm.Reader, s Scope, next *Backup) *Backup {
 		}
 		return s.firstOf(backward(r, seriesKey(s.source, s.line.Series), limit))
 	}
-	if unindexed := r.Get(seriesTable.key().name(s.source)); unindexed != nil && s.line.Series != 0 {
+	if unindexed := seriesOpening(r, s.source); unindexed != nil && s.line.Series != 0 {
 		past := numberIn(unindexed) + 1
 		if indexed := s.firstOf(backward(r, seriesKey(s.source, s.line.Series), limit)); indexed.GetOrder() >= past {
 			return indexed
@@ -132,11 +142,11 @@ func (m *machine) indexSeries(b *Backup) {
 	if b.Object != nil || m.extendLine(b) {
 		return
 	}
-	if opened := m.key(seriesTable).name(b.Source); m.Get(opened) == nil {
+	if head := headOf(m, b.Source); head == nil || seriesOpening(m, b.Source) == nil { // it goes with the source's last backup
 		if !b.Tracked {
 			return
 		}
-		m.Set(opened, number(numberIn(headOf(m, b.Source))))
+		m.Set(m.key(seriesTable).name(b.Source), number(numberIn(head)))
 	}
 	if b.standsInSeries() {
 		m.Set(b.positionAfter(seriesKey(b.Source, b.Series)), present)
@@ -147,14 +157,12 @@ func (m *machine) indexSeries(b *Backup) {
 
 // unindexSeries comes after the backup has left the listings.
 func (m *machine) unindexSeries(b *Backup) {
-	opened := seriesTable.key().name(b.Source)
-	if m.Get(opened) == nil {
-		return
+	if b.Object == nil {
+		m.Delete(b.positionAfter(seriesKey(b.Source, b.Series)))
+		m.unindexLine(b, b.Series)
+		m.setMisjudged(b, false)
 	}
-	m.Delete(b.positionAfter(seriesKey(b.Source, b.Series)))
-	m.unindexLine(b, b.Series)
-	m.setMisjudged(b, false)
 	if headOf(m, b.Source) == nil {
-		m.Delete(opened)
+		m.Delete(seriesTable.key().name(b.Source))
 	}
 }
