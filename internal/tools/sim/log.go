@@ -85,6 +85,8 @@ func (l *log) Propose(ctx context.Context, machine rsm.Machine, command []byte) 
 		l.countOpening(c.GetOpenGroup())
 	} else if c.GetCommitGroup() != nil {
 		name, command = commitGroup, l.beforeCommit(c)
+	} else if batch := c.GetBatch().GetCommands(); len(batch) > 1 && batch[0].GetCommit() != nil {
+		p.count("groups of uploads")
 	}
 	if name != otherCommand {
 		p.groupAt.Store(int64(time.Since(p.began)))

@@ -74,14 +74,16 @@ func (m *meter) during(work func()) map[string]int {
 	return maps.Clone(m.counts)
 }
 
+// oneHostASite gives each site one entry node.
+func oneHostASite(m *site.Map) {
+	for _, n := range m.Nodes {
+		n.Address = fmt.Sprint(nodetest.SiteNames[n.Site], ":", n.Id)
+	}
+}
+
 // The nodes' CPU follows these counts, and they do not drift with the machine. If a change raises one, journal/save-any-tree.md
 // says what that costs. Syncs and calls take simulated time here, as otherwise nobody would arrive while a group is on its way.
 func TestAnOrdinaryNightKeepsToItsCounts(t *testing.T) {
-	oneHostASite := func(m *site.Map) { // and so one entry node
-		for _, n := range m.Nodes {
-			n.Address = fmt.Sprint(nodetest.SiteNames[n.Site], ":", n.Id)
-		}
-	}
 	nodetest.WithSteeredMap(t, 1, oneHostASite, func(t *testing.T, s *nodetest.Steered) {
 		const crowd = 96
 		counter := newMeter(s)
