@@ -1,6 +1,6 @@
 # N78: A node that freezes again and again stalls backups
 
-Open. No backup fails.
+Partly fixed. No backup fails.
 
 **Found by** [the recorded check](../recorded-check.md#stalls), with stalls of 2.7 to 4.4 s.
 
@@ -18,4 +18,7 @@ The backup that took 6.4 s had begun before the second silence, probably at the 
 
 **Why neither was kept.** The first is not enough, and the second has a cost that is not bounded yet. By reading, the first also lets nodes disagree about the index's hub, since a node does not pass itself over, and racing backups could then store chunks twice.
 
-**Test.** `TestKnownBug_N78_ANodeThatFreezesAgainAndAgainStallsBackups`. It switches demotion off, as a frozen node's excuse does. With demotion on, the slowest backup took 1.8 s, most likely because a muted node's timers run and so excuse nothing.
+**Fix.** Probes no longer excuse a freeze, so the node is [demoted](../slowness-as-routing.md), and the slowest backup took 0.4 to 0.5 s in three runs.
+The patience still grows, which shows where the node cannot be demoted: with demotion off, three runs gave 0.9, 2.2 and 14 s. That takes two other slow nodes in its cell.
+
+**Tests.** `TestN78_ANodeThatFreezesAgainAndAgainStallsBackupsTwoSecondsAtMost`, and `TestKnownBug_N78_AFreezingNodeThatCannotBeDemotedStallsBackups` with demotion off.

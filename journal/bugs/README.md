@@ -289,7 +289,7 @@ A state that says "known limit" is in [the promises](../../docs/promises.md#know
 | N31 | [One source's crowd of large backups slows other sources](N31-crowd-slows-other-sources.md) | Open |
 | N60 | [A source that saves two things in turn reads all its files each time](N60-two-jobs-read-everything.md) | Fixed in 0.8.0 |
 | N77b | [`release --source` exited 4 although it had released the hold](N77b-release-called-a-mistake.md) | Fixed |
-| N78 | [A node that freezes again and again stalls backups](N78-node-freezes-again-and-again.md) | Open |
+| N78 | [A node that freezes again and again stalls backups](N78-node-freezes-again-and-again.md) | Partly fixed |
 | N78a | [An entry node that only clients could reach held up its backups](N78a-cut-off-entry-node-held-backups.md) | Partly fixed |
 | Q1 | [A repeat of `--once` exited 0 and extended no lock](Q1-repeat-extended-nothing.md) | Fixed |
 | Q2 | [Policies expired backups that were saved once](Q2-policy-expired-names-saved-once.md) | Fixed |
@@ -309,7 +309,7 @@ A state that says "known limit" is in [the promises](../../docs/promises.md#know
 | V6 | [A site that refilled with three nodes down filled up for good](V6-narrowed-refill-never-finished.md) | Fixed |
 | V7 | [Status said that backups work while none could, or while dumps and images failed](V7-writable-while-backups-fail.md) | Fixed |
 | V9 | [The manual promised backups with any six of twelve nodes down](V9-manual-promised-six-of-twelve.md) | Fixed |
-| V10 | [Some faults stall backups for longer than the two seconds that are promised](V10-backups-stall-past-two-seconds.md) | Open |
+| V10 | [Some faults stall backups for longer than the two seconds that are promised](V10-backups-stall-past-two-seconds.md) | Partly fixed |
 | V12 | [In an outage the dashboard and the report left out holds and parked backups](V12-dashboard-says-none-in-an-outage.md) | Fixed |
 | Y2 | [Whoever has copied the secrets file keeps their access for ever](Y2-master-secret-cannot-be-changed.md) | Open |
 | Y3 | [Without a quota, one machine can fill the cluster with locked data](Y3-no-default-quota.md) | Partly fixed in 0.8.0 |

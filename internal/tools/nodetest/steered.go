@@ -37,6 +37,8 @@ type Steered struct {
 	*Cluster
 	hook atomic.Pointer[func(*HeldCall) error]
 	Rigs sync.Map // by machine
+	// NeverDemotes stands in for a cell that can demote no further node.
+	NeverDemotes bool
 	// Mounts, if set, is every host's table of mounts.
 	Mounts func(folder string) (mount.Place, error)
 
@@ -215,6 +217,9 @@ type SteeringRig struct {
 
 // NewPeers implements node.Rig.
 func (r *SteeringRig) NewPeers(config peers.Config) node.Peers {
+	if r.of.NeverDemotes {
+		config.Slowness = nil
+	}
 	made := peers.New(config)
 	r.peers.Store(made)
 	return steeredPeers{made, r}

@@ -9,13 +9,14 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
-// Each freeze is just short enough to be outwaited, and so earns the node more patience for the next.
-func TestN78_ANodeThatFreezesAgainAndAgainStallsBackupsTwoSecondsAtMost(t *testing.T) {
-	t.Parallel()
-	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+// slowestBesideFreezes makes each freeze just short enough to be outwaited, so that it earns the node more patience for the next.
+func slowestBesideFreezes(t *testing.T, neverDemotes bool) (slowest time.Duration) {
+	nodetest.WithSteered(t, 1, func(_ *testing.T, s *nodetest.Steered) {
+		s.NeverDemotes = neverDemotes
 		s.CopyDisks(s.Machines)
 		s.Ail(&nodetest.Ailment{Delay: time.Millisecond}) // so that a backup takes more than one gap between freezes
 		defer s.Ail(nil)
@@ -26,10 +27,21 @@ func TestN78_ANodeThatFreezesAgainAndAgainStallsBackupsTwoSecondsAtMost(t *testi
 			resume()
 			time.Sleep(time.Millisecond)
 		}
-		slowest := load.finish()
-		t.Log("the slowest backup took", slowest)
-		assert.LessOrEqual(t, slowest, nodetest.LongestStall)
+		slowest = load.finish()
 	})
+	t.Log("the slowest backup took", slowest)
+	return slowest
+}
+
+func TestN78_ANodeThatFreezesAgainAndAgainStallsBackupsTwoSecondsAtMost(t *testing.T) {
+	t.Parallel()
+	assert.LessOrEqual(t, slowestBesideFreezes(t, false), nodetest.LongestStall)
+}
+
+func TestKnownBug_N78_AFreezingNodeThatCannotBeDemotedStallsBackups(t *testing.T) {
+	t.Parallel()
+	slowest := slowestBesideFreezes(t, true)
+	knowntest.Expect(t, slowest <= nodetest.LongestStall, fmt.Sprint("no backup takes over 2 s; the slowest took ", slowest))
 }
 
 // The node runs for a hundredth of every tenth of a second. It is never silent for long, and no call to it takes even 0.15 s.

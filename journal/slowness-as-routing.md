@@ -1,0 +1,92 @@
+# Slowness as routing
+
+## The problem
+
+A dead node costs a backup under a second, and a slow one cost far more. With 2,048 backups at once, one starved entry node of sixteen took the p99 from 0.5 to 11 to 14 s, and left a sixth of the throughput.
+[The old probes](slow-nodes.md) looked only for 150 ms of delay, and excused every wait for a processor. A starved or freezing node passed them. Meanwhile a small backup waited for all six holders of its key,
+four holders of its parent's, every owner of the index and both hubs. So any slow node, whatever its role, was on nearly every backup's path.
+
+## How it was measured
+
+A rig gave each of sixteen nodes a loopback address of its own, so that a cell had four entry nodes, with data in memory and 20 ms between the sites. It played three nights of `bench night`. The second was healthy,
+and the fault struck a fifth into the third. *Starved* is SIGSTOP for 90 ms of every 100, and *freezing* for 1.5 s of every 2.5. Packets were dropped with `nft`, links narrowed with `tc`, and disks held with `fsfreeze`.
+Most runs had `--scale 0.1 --at-once 256` on five cores of a machine that others were using, so healthy nights ranged from 400 to 1,270 backups a second. Each faulty night is to be read against the night before it.
+
+## Finding the slow node
+
+| Option | Verdict |
+| --- | --- |
+| Every node pings its cellmates ten times a second in a rush, as a prototype did | 70 calls a second at each node, all night. It was a second mechanism beside the probes, and it once shunned an entry node that was only busy. |
+| Go by the times of real calls alone | Their sizes differ, and a follower calls nobody but its leader. They only start a watch. |
+| Each caller ranks the twin's nodes itself | The twin's own cell sees them far better, and already sends its votes across. Callers would also disagree about the hub, which costs duplicates. |
+| One watch of the whole cell, when some work lags (kept) | It replaced the first round, the second round, the requests for each, and their three rations. |
+
+In a watch every node probes every other, each 50 ms. The yardstick is the third slowest, so two nodes can stand out and three cannot. The measure is the wait that half of the last eight rounds reached, so a hiccup of 150 ms is none.
+A starved node shows 40 to 100 ms against its fellows' 2 to 5. A frozen or narrowed entry node was demoted about 0.3 s after the first call lagged.
+
+**Busy or starved.** Both wait for a processor, and [an earlier attempt](slow-nodes.md#a-host-that-starves-its-node) failed for not telling them apart. The node now says how much processor time it is getting.
+One that gets two thirds of the busiest's is excused, since its clients would only make the next node as busy. In the runs the starved node got 0.08 to 0.12 cores, and the other entry nodes 0.25 to 0.5.
+What this misses is a host so slow that its node is both late and the busiest. That is left to the clients and the door, and to the next rule.
+
+**A replica that falls behind.** On 1,000 nodes, a third of all waiting was at four entry nodes whose replicas were over 10 s behind their logs. Such a node answers probes at once.
+So it also says how old the oldest committed entry is that it has yet to apply, and is judged by that in the same way. This has been tested only in simulated time.
+
+**When all are slow.** The fellows' longest wait for a processor is added to the allowance, or the judge's own. I added the second after a starved node had found two healthy ones slow.
+Five runs of `bench night` on one address, with data on disk, demoted nobody: two with 1,024 at once, and three beside fifty busy loops on the five cores. They had 2 to 153 watches, counted at each node.
+
+**Returns.** A node with a narrow link passes its probes as soon as it has no work. It would come back every 10 s, and stall some backups each time. A relapse now doubles its time out.
+My first version had each voter keep its own grudge. It failed, since only the first four ever saw the node fail, and another four the next time. It now follows the demotion, which all see.
+
+## Hedges
+
+Keys and shards share one `site.Spread`. A spare is asked when four of six have answered and the rest have had as long again and 30 ms. A node earns one such hedge in twenty rounds, and saves up to eight.
+It starts with none, so a quiet cluster behaves as before. Without a ration the spare is asked after 0.3 s, as it always was for shards. The hedge notes the laggard, so the next rounds leave it out and need none.
+
+A node never gets a second shard of one secret, so two nodes that miss an erasure still hold two at most (R15). The loser's copy is destroyed like that of a store whose answer was lost.
+
+The index had the real choice.
+
+| Option | Verdict |
+| --- | --- |
+| Give a late owner up, as the prototype did | A miss that is false stores the chunk again. |
+| Send offers to a spare hub | It has heard of no race, so both racers win. |
+| Turn to the standby or the other site, and go back to waiting unless that answer is sure (kept) | No knowledge is lost. |
+
+An offer goes on with one site's answer only when the other is 150 ms later still. With 30 ms, two healthy nights of eight left 9 duplicates. I blamed the hedge, perhaps wrongly: a later night left 18 with no hedge at all.
+Records still go to a demoted owner. They used to be withheld, and after 30 s that had the slowest node of the cell refill its part of the index.
+
+## Leaders and seats
+
+A demoted leader hands over, twice at once and then once a minute at most. A silent or demoted voter keeps its seat for 30 s or for good, while it is the only one that ails. One that refuses connections is replaced at once, as before.
+
+To let every slow voter keep its seat failed an old test, in which a voter with syncs of 0.45 s is needed after others have died, and no election ends in time. So a demoted voter still loses its seat after eight calls of 0.2 s.
+A starved entry node under 2,048 clients got that far in two runs of three.
+
+## What each piece gains
+
+Each cell is one run: the p99 of the faulty night over the healthy one's, the slowest backup in seconds, and the share of the throughput that was left. Each column includes those before it.
+
+| Fault | Before | The watch | With hedges | With the rule for seats |
+| --- | --- | --- | --- | --- |
+| None | 1.1, 0.7, 94% | 1.2, 0.7, 83% | 0.9, 0.5, 92% | |
+| Starved entry node | 10.1, 5.9, 33% | 1.6, 1.1, 99% | 1.3, 1.1, 92% | |
+| Starved leader | 5.1, 3.4, 29% | 1.3, 0.7, 90%; 4 changes of members | | 0.8, 0.7, 85%; none |
+| Starved receiver at the twin | 1.6, 1.9, 79% | 1.0, 0.6, 100% | | |
+| Freezing node with no role | 2.6, 2.5, 58% | 1.3, 0.8, 91% | 0.9, 0.5, 101% | |
+| Freezing hub | 3.1, 4.5, 41% | 2.3, 1.2, 79% | 0.9, 0.6, 94% | |
+| Freezing entry node | 4.3, 2.3, 48% | 1.9, 1.7, 80% | 1.7, 1.6, 92% | |
+
+The watch gives most of the gain. Hedges take away the first 0.3 s, which at 256 at once is a twentieth of the night's backups, and so decides the p99.
+
+These are on 32 cores with nothing else running, with `--scale 0.5 --at-once 2048`, the two builds in turn, three runs each. The host's other tenants kept those cores waiting for 4 to 18% of the time.
+
+| | Before | After |
+| --- | --- | --- |
+| Starved entry node: p99, s | 13.9, 14.4, 11.0 | 2.5, 1.4, 1.1 |
+| Its share of the throughput | 23%, 15%, 18% | 45%, 68%, 89% |
+| Its duplicates | 11, 47, 90 | **572, 5, 317** |
+| Starved leader: p99, s | 1.5, 1.5, 4.7 | 0.7, 1.0, 0.7 |
+| Its share of the throughput | 32%, 29%, 41% | 86%, 106%, 85% |
+| Healthy second nights, backups a second (median of nine, and range) | 6,468 (3,616 to 7,365) | 6,701 (4,806 to 7,365) |
+
+No cost to a healthy night shows, but that noise would hide one of 3%.
