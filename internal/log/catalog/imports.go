@@ -17,10 +17,37 @@ import (
 // recentImport is how long after its date an imported backup that knows no usual change still shows what is unusual.
 const recentImport = 48 * time.Hour
 
+// importsPassed is how many imported backups in a row may lie between two of the cluster's own that are compared.
+const importsPassed = 1024
+
 // isHistoryTo reports whether b is imported, and too old to say how much the next backup should have changed.
 func (b *Backup) isHistoryTo(next *Backup) bool {
 	gap := time.UnixMilli(next.Created).Sub(time.UnixMilli(b.Created))
 	return b.Imported != 0 && (gap > policy.AlarmWindow || b.Churn == nil && gap > recentImport)
+}
+
+// orOwnBefore returns what stands for b, which is imported, as a predecessor. b may show an attack that raised no alarm,
+// so the cluster's own last backup counts if it is recent enough.
+func (b *Backup) orOwnBefore(r rsm.Reader, s Scope) *Backup {
+	earlier := b
+	for range importsPassed {
+		switch earlier = listedBefore(r, s, earlier); {
+		case earlier == nil || b.Created-earlier.Created > policy.AlarmWindow.Milliseconds():
+			return b
+		case earlier.Imported == 0:
+			return earlier
+		}
+	}
+	return b
+}
+
+// nextOwnIn is nextIn without the imported backups.
+func (b *Backup) nextOwnIn(r rsm.Reader, s Scope) *Backup {
+	next := b.nextIn(r, s)
+	for passed := 0; next.GetImported() != 0 && passed < importsPassed; passed++ {
+		next = next.nextIn(r, s)
+	}
+	return next
 }
 
 // Incarnation returns what this cell has of an origin.

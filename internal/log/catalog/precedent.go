@@ -23,7 +23,7 @@ func PrecedentIn(r rsm.Reader, s Scope) *Precedent {
 		p.SeriesBefore = inSeries.GetCreated()
 	}
 	own := inSeries
-	if own != nil && !s.has(own) {
+	if own != nil && (!s.has(own) || own.Imported != 0) {
 		own = LastIn(r, s)
 	}
 	last := cmp.Or(own, inSeries, newest)

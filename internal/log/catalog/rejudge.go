@@ -57,7 +57,7 @@ func (m *machine) reviewAround(b *Backup) {
 		return
 	}
 	series := OfSeries(b.Source, b.Series)
-	switch next := b.nextIn(m, series); {
+	switch next := b.nextOwnIn(m, series); {
 	case next == nil:
 		return
 	case next.Place == nil:
@@ -65,7 +65,7 @@ func (m *machine) reviewAround(b *Backup) {
 	case next.Place.Previous == 0 && b.Placing != nil: // a line's first backup may have a better donor now
 		m.setMisjudged(next, true)
 	}
-	if next := b.nextIn(m, b.Kin()); b.HasLine() && next.GetPlace() != nil {
+	if next := b.nextOwnIn(m, b.Kin()); b.HasLine() && next.GetPlace() != nil {
 		m.reviewNext(b, next, b.Kin())
 	}
 }
@@ -172,10 +172,10 @@ func (m *machine) takeMarks(b, marks *Backup) {
 	if was.carried() == b.carried() && was.ShrunkFrom == b.ShrunkFrom {
 		return
 	}
-	next := b.nextIn(m, b.reviewedIn())
+	next := b.nextOwnIn(m, b.reviewedIn())
 	m.setMisjudged(next, true)
 	m.setMisjudged(b.nextAsFull(m, b.reviewedIn(), next), true)
-	if next := b.nextIn(m, b.Kin()); next.GetPlace() != nil { // b may be from below level 4
+	if next := b.nextOwnIn(m, b.Kin()); next.GetPlace() != nil { // b may be from below level 4
 		m.setMisjudged(next, true)
 	}
 }

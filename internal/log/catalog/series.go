@@ -69,6 +69,15 @@ func (b *Backup) forerunner(r rsm.Reader) *Backup {
 
 // committedBefore is LastBefore without the parked backups.
 func committedBefore(r rsm.Reader, s Scope, next *Backup) *Backup {
+	last := listedBefore(r, s, next)
+	if last.GetImported() != 0 && next.GetImported() == 0 && s.line.Series != 0 {
+		return last.orOwnBefore(r, s)
+	}
+	return last
+}
+
+// listedBefore does not prefer the cluster's own backups to imported ones.
+func listedBefore(r rsm.Reader, s Scope, next *Backup) *Backup {
 	limit := slices.Clone(headOf(r, s.source))
 	if limit == nil {
 		return nil

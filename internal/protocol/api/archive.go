@@ -15,8 +15,8 @@ const (
 	MaxArchiveHolds = 128
 	// ArchiveIDBytes is the length of an archive's ID.
 	ArchiveIDBytes = 16
-	// ArchiveHoldPrefix starts the names of archives' holds. Nobody else may place a hold of such a name.
-	ArchiveHoldPrefix = "archive:"
+	// archiveHoldPrefix starts the names of archives' holds. Nobody else may place a hold of such a name.
+	archiveHoldPrefix = "archive:"
 )
 
 // Custodians are the roles of the people who may bring backups in, and end an archive's holds. No machine has one.
@@ -47,12 +47,17 @@ func CheckArchiveName(name string) error {
 	return nil
 }
 
-// HasReservedName reports whether a hold's name is one that only archives may have.
-func HasReservedName(hold string) bool { return strings.HasPrefix(hold, ArchiveHoldPrefix) }
+// CheckNotReserved refuses a hold's name that only archives may have.
+func CheckNotReserved(hold string) error {
+	if strings.HasPrefix(hold, archiveHoldPrefix) {
+		return vault.Errorf(vault.Invalid, "names that start with %q are for archives' holds: choose another", archiveHoldPrefix)
+	}
+	return nil
+}
 
 // ArchiveHold returns the hold of one round of an archive's name, without its date.
 func ArchiveHold(name string, round uint32, by string) *Hold {
-	hold := &Hold{Name: ArchiveHoldPrefix + name, Reason: "a copy exists outside the cluster", PlacedBy: by, Archive: name, Round: round}
+	hold := &Hold{Name: archiveHoldPrefix + name, Reason: "a copy exists outside the cluster", PlacedBy: by, Archive: name, Round: round}
 	if round > 1 {
 		hold.Name += fmt.Sprintf("#%d", round)
 	}

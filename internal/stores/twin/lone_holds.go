@@ -80,15 +80,12 @@ func (s *Service) serveHoldAlone(ctx context.Context, from *vault.Identity, requ
 // HoldsAreDistinct reports whether the cluster's format level lets two holds of one name stand side by side.
 func (s *Service) HoldsAreDistinct() bool { return s.config.Peers.Map().Level() >= vault.GuardLevel }
 
-// checkOfficersHold refuses the one name under which a hold on a backup would not be the officer's own.
+// checkOfficersHold refuses the names under which a hold on a backup would not be the officer's own.
 func checkOfficersHold(name string) error {
-	if api.HasReservedName(name) {
-		return vault.Errorf(vault.Invalid, "names that start with %q are for archives' holds: choose another", api.ArchiveHoldPrefix)
-	}
 	if name == api.ObjectHold {
 		return vault.Errorf(vault.Invalid, "S3 keys can lift a hold named %q: choose another name", name)
 	}
-	return nil
+	return api.CheckNotReserved(name)
 }
 
 func (s *Service) checkLoneHold(request *api.LoneHoldRequest) error {
@@ -101,7 +98,7 @@ func (s *Service) checkLoneHold(request *api.LoneHoldRequest) error {
 		id, err = vault.ID16[vault.BackupID](request.Backup)
 		err = cmp.Or(err, checkOfficersHold(request.Name))
 	} else {
-		err = cmp.Or(policy.CheckPatterns([]string{request.Sources}), catalog.CheckName("source", request.Sources))
+		err = cmp.Or(policy.CheckPatterns([]string{request.Sources}), catalog.CheckName("source", request.Sources), api.CheckNotReserved(request.Name))
 	}
 	if err == nil && id.Cell() != s.cell {
 		return vault.Errorf(vault.Invalid, "that hold is for cell %d", id.Cell())

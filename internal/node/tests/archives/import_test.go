@@ -2,6 +2,7 @@ package archives
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -225,6 +226,28 @@ func TestR31_AnImportOrADatedBackupReopensItsSourcesClosedCases(t *testing.T) {
 			there.Save(nodetest.Rota(), client.BackupOptions{Source: "lab", Taken: time.Now().AddDate(-1, 0, 0)})
 			require.Equal(o, "open", stateOf("of-lab"))
 		})
+	})
+}
+
+func TestR31_ADatedBackupDoesNotHideAnAttackThatItSawFirst(t *testing.T) {
+	inOffice(t, func(o office) {
+		top := o.TempDir()
+		fill := func(seed uint64) client.Input {
+			for n := range uint64(60) {
+				require.NoError(o, os.WriteFile(filepath.Join(top, fmt.Sprint(n)), nodetest.NoiseBytes(seed+n, 2000), 0o600))
+			}
+			return client.Paths(top)
+		}
+		o.Save(fill(100), from("ward"))
+		good := o.Save(fill(100), from("ward"))
+		for range 2 {
+			time.Sleep(time.Second)
+			o.Save(fill(200), client.BackupOptions{Source: "ward", Taken: time.Now().Add(-time.Second / 2)})
+		}
+		attacked := o.listing(o.Save(fill(200), from("ward")))
+		require.True(o, attacked.Unusual)
+		require.Equal(o, good, client.LastNormalOf(attacked, nodetest.Collect(o.T, o.List(o.Ctx, "ward")), time.Time{}).ID)
+		require.False(o, o.listing(o.Save(fill(200), from("ward"))).Unusual)
 	})
 }
 
