@@ -254,7 +254,8 @@ func (r *recoverer) readOptions(t *task) ReadOptions {
 		marked.Suspect = marked.Suspect || opened.Suspect
 		r.locked(func() { t.Backup = &marked })
 	}
-	return ReadOptions{Paths: t.step.Paths, Critical: t.Critical, Opened: noteFlag}
+	leftOut := func(files uint64, _ []string) { r.locked(func() { t.LeftOut = files }) }
+	return ReadOptions{Paths: t.step.Paths, Critical: t.Critical, Opened: noteFlag, WithoutCases: r.WithoutCases, LeftOut: leftOut}
 }
 
 func (r *recoverer) progressOf(t *task) func(done, total uint64) {
@@ -263,8 +264,6 @@ func (r *recoverer) progressOf(t *task) func(done, total uint64) {
 
 func (r *recoverer) restore(ctx context.Context, c *Client, t *task) (Restored, error) {
 	options := RestoreOptions{ReadOptions: r.readOptions(t), Overwrite: t.step.Overwrite, Delete: t.step.Delete, AnyFolder: r.AnyFolder, NumericOwners: t.step.NumericOwners}
-	options.WithoutCases = r.WithoutCases
-	options.LeftOut = func(files uint64, _ []string) { r.locked(func() { t.LeftOut = files }) }
 	mayBeInUse := t.earlier == recovery.Partly
 	if mayBeInUse && options.Delete {
 		return Restored{}, errPartlyBack

@@ -293,6 +293,7 @@ func redactForManyCases(c *e2e.Cluster) {
 		c.OK("case", "open", name, "--path", name, "--sources", "shared")
 	}
 	require.Contains(c.T, c.Run("cat", "latest", "A", "--source", "shared").Stderr, "erasure request A ")
+	require.Contains(c.T, c.Run("restore", "latest", "--tar", "--source", "shared").Stderr, "erasure request B ")
 	require.Empty(c.T, c.Run("cat", "latest", "stays", "--source", "shared").Stderr)
 	var restored struct {
 		OpenCases []string `json:"open_cases"`

@@ -37,6 +37,7 @@ func TestR31_NothingRemovesAnArchivedBackupUntilTheArchiveIsRetired(t *testing.T
 		require.ErrorIs(o, err, client.Locked)
 		require.ErrorIs(o, errOf(o.Release(o.Ctx, ward, "archive:jan", "no")), client.Locked)
 		require.ErrorIs(o, errOf(o.Hold(o.Ctx, ward, "archive:feb", "no")), client.Invalid)
+		require.ErrorIs(o, errOf(o.HoldSources(o.Ctx, "ward", "archive:feb", "no")), client.Invalid)
 		time.Sleep(30 * time.Second)
 		c.CollectGarbage()
 		o.listing(dump)
@@ -193,5 +194,25 @@ func TestR31_ARestoreCanLeaveACasesFilesOut(t *testing.T) {
 		dest := o.TempDir()
 		require.ErrorContains(o, errOf(machine.Restore(o.Ctx, later, dest, client.RestoreOptions{ReadOptions: without})), "cannot be told", "it could test guesses")
 		require.Empty(o, filesIn(o.T, dest))
+	})
+}
+
+func TestR31_ARecoveryAndItsRehearsalLeaveACasesFilesOut(t *testing.T) {
+	inOffice(t, func(o office) {
+		top, dest, file := nodetest.Folder(o.Office, "patients/4471/chart", "rota"), o.TempDir(), filepath.Join(o.TempDir(), "plan.yaml")
+		o.Save(client.Paths(top), from("ward"))
+		o.Opened("DSR-1", "patients/4471")
+		require.NoError(o, os.WriteFile(file, []byte("restore:\n  - sources: ward\n    to: "+dest+"\n"), 0o600))
+		plan, err := client.ReadRecoveryPlan(file)
+		require.NoError(o, err)
+		without := client.RecoverOptions{WithoutCases: true}
+
+		rehearsed, err := o.Rehearse(o.Ctx, plan, without)
+		require.NoError(o, err)
+		require.EqualValues(o, 1, rehearsed.Sources[0].LeftOut)
+		recovered, err := o.Recover(o.Ctx, plan, without)
+		require.NoError(o, err)
+		require.EqualValues(o, 1, recovered.Sources[0].LeftOut)
+		require.Equal(o, []string{"rota"}, filesIn(o.T, dest))
 	})
 }
