@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from checker.clients import backups, chain, credentials, images, late_copies, lookalikes, objects, officers, once
 from checker.clients import one_site, own_case, patients, policies, restores, settings, snapshots, streams, views
-from checker.clients import approvals, jobs, logs, ransomware, rivals, two_jobs, watchers
+from checker.clients import approvals, jobs, logs, ransomware, rivals, third_copy, two_jobs, watchers
 from checker.rig.record import SITES, Event
 from checker.rig.run import Run
 from checker.rig.source import Source
@@ -14,7 +14,7 @@ CROWD = 12
 # --no-removals leaves these out: the last three only for their size.
 REMOVERS = """twice archivers chain own_case removed_policies locking_policies quotas cases refused frozen late images
     objects ransomware lookalikes mounted exported limited governed repeated large_tree big resumed database
-    logs""".split()
+    logs third_copy""".split()
 
 
 class Client(NamedTuple):
@@ -129,6 +129,7 @@ def assemble(run: Run) -> tuple[list[Client], list[str]]:
     add(jobs.jobs, count=2)
     add(ransomware.ransomware)
     add(two_jobs.two_jobs)
+    add(third_copy.third_copy, count=2)
     if "approvals" not in left_out:
         for client in (approvals.approved_invitation, approvals.revoked_approver, approvals.approved_release):
             add(client)
