@@ -74,6 +74,7 @@ the design moves on, so it may describe code that has gone. The last column says
 | [When two changes of policy clash](policy-clash.md) | A change is compared by the name of the last edit, since restarts also raise the revision. | |
 | [Retention policies](retention-policies.md) | A period keeps its first complete backup, and not its last. | |
 | [Audit events](audit-events.md) | The twin keeps each change's event with its verdict. | |
+| [Archives](archives.md) | Sealed chunks are copied in the order of their refs, under ordinary holds. An imported ID recalls its origin, and policies plan with and without the imports. | |
 | [Quotas](quotas.md) | A cheap upper bound, and a measurement only when that would refuse. | |
 
 ## Jobs
