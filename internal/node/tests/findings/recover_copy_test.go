@@ -27,9 +27,13 @@ func saveAs(o nodetest.Office, coverage *api.Coverage, paths []string, entries .
 	return id
 }
 
-func chosenFor(o nodetest.Office, saved string) client.BackupID {
+func recoverWeb(o nodetest.Office, saved string) (*client.Recovery, error) {
 	plan := &client.RecoveryPlan{Steps: []client.RecoveryStep{{Sources: []string{"web"}, Saved: saved, To: o.TempDir()}}}
-	outcome, err := o.Recover(o.Ctx, plan, client.RecoverOptions{})
+	return o.Recover(o.Ctx, plan, client.RecoverOptions{})
+}
+
+func chosenFor(o nodetest.Office, saved string) client.BackupID {
+	outcome, err := recoverWeb(o, saved)
 	require.NoError(o, err)
 	return outcome.Sources[0].Backup.ID
 }
@@ -41,7 +45,11 @@ func TestF7_ARecoveryPassesOverAnOldCopyWithNoNamedPathLeft(t *testing.T) {
 		saveAs(o, &api.Coverage{TopBytes: 4, Partial: true}, []string{"/srv"}, *tree.ImpliedFolder(""))
 		require.Equal(o, whole, chosenFor(o, "/srv"))
 		emptied := saveAs(o, &api.Coverage{TopBytes: 4, Partial: true}, []string{"/srv"})
-		require.Equal(o, emptied, chosenFor(o, "/srv"))
+		// That one is not passed over. Since it leaves out more, it may be another job's, so the user must choose.
+		_, err := recoverWeb(o, "/srv")
+		require.ErrorContains(o, err, "several jobs")
+		require.ErrorContains(o, err, emptied.String())
+		require.ErrorContains(o, err, whole.String())
 	})
 }
 
