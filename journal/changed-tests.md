@@ -417,3 +417,10 @@ A second tester (a model) read these, which came later.
 | --- | --- | --- |
 | `TestY3_...` | It waits a minute before it demands a second refusal | The old demand was wrong, since nodes keep their figures by design. But **nothing bounded what could be locked in that minute.** The test now does, and fails if a node's figures only age. |
 | The rig of `e2e` | Clusters are in memory where there is room | No limit, seed or load has changed, and a kill never dropped unsynced writes. **The suite no longer meets a slow disk**, which had shown a start's 95 syncs in a row. CI still runs the short history and the recorded checks on a disk. The failure that prompted it [had another cause](refill-over-a-thin-link.md#jitter-was-taken-for-a-queue). |
+| `TestN78_...` | The expected failure became an ordinary test, without its stand-in for a node that is never demoted | **Not the same claim.** With the stand-in, the slowest backup took 0.9, 2.2 and 14 s. The expected failure is back beside it. |
+| `TestF347_...`, `TestF7_...`, `TestWhichJobsAUserMayMean...` | An unnamed backup that leaves out more is refused as a choice, where it was taken with a note | A changed rule. Each demands the refusal, and that it names the other backup. |
+| `TestR17_APeriodsBackupKeepsItsPlace...`, the tests of a source in two cells | Their records are identified, and their map is an old release's | As strict. They set up what no longer comes about by itself. |
+| `TestY3_...`, the model of jobs, `TestR30_ASmallBackupIsCountedWithoutAKey` | A longer lock is tried, an excuse has gone, and the count of calls is exact | Stricter. |
+| The tests of drafts, `commitUnheard`, the panic in a group, `nodetest.Spread` | They follow the new commit path. A draft may have several nodes | As strict. Other tests that saved many files now take that path too, and it was not checked which of them meant an upload. |
+| `TestDropsThatComeTogetherAreAllApplied` | Senders no longer wait for the batch, and a lookup must miss at once | A changed rule. Its timing no longer shows that the drops share one batch. |
+| The proxy's test, the judge of stalls | Other addresses, and two more faults under the same limit | As strict. |

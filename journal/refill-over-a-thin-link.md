@@ -101,5 +101,6 @@ These are in simulated time. The jitter was drawn at random with a mean of 30 ms
 | **The copies are held while the jitter is measured** | 11 to 36 s | 78 to 93 ms, in six runs |
 
 Only a pause tells whose delay it is, which is why BBR has one too. The target is now at least eight times the jitter. The pauses make a refill over the thin link 3% longer.
+Beside the same busy loops, the wait for health then took 19 s, in one run. That run had no other suite beside it, which the first had in part.
 
 A node's start also made some 95 syncs in a row, which took 35 s at 0.3 s each. 56 of them were for the folders above its own, which are now synced side by side, in eight rounds.

@@ -34,6 +34,7 @@ A state that says "known limit" is in [the promises](../../docs/promises.md#know
 | M5 | [One laptop's rehearsal cleared the failed rehearsal of all servers](M5-small-rehearsal-hid-a-failed-one.md) | Fixed |
 | M6 to M9 | [The morning rewrote the night, and an outage looked well](M6-the-morning-rewrote-the-night.md) | Fixed |
 | M10 | [`find` and `quota show` answered "nothing" where they had not looked](M10-silent-misses.md) | Fixed |
+| | [A refill crawled while its twin was busy](jitter-throttled-a-refill.md) | Fixed |
 | F330a | [An edit of a job can expire the last backup that 0.5.0 stored](F330a-backups-without-a-series.md) | Fixed in 0.8.0 |
 
 ## Found in 0.6.0, and in its fixes
