@@ -462,7 +462,7 @@ func (n *node) openGateway() error {
 	check.Register(check.Config{
 		Server: twinChecked{n}, Log: n.rebuild.Settled(), Logger: n.logger, Packs: n.packs, Repair: n.repair,
 		Codec: chunk.NewCodec(n.config.DedupSecret), Manifest: door.Manifest, Chunks: door.Chunks(packs.Background), ScrubKeys: n.keys.ScrubCell,
-		Clock: &n.clock, Pace: n.host.CheckPace, Level: func() vault.Level { return n.peers.Map().Level() }, AfterCatchingUp: n.rebuild.AfterCatchingUp,
+		Clock: &n.clock, Pace: n.host.CheckPace, Level: func() vault.Level { return n.peers.Map().Level() },
 	})
 	return nil
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/audit"
 	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/log/tally"
 )
 
 // catchUp has a site adopt all in which its twin is ahead.
@@ -28,7 +29,7 @@ func (w *world) catchUp(s vault.Site) {
 			w.do(u.ID().Home(), ToAbandon(u.ID()))
 		}
 	}
-	for summary := range slices.Chunk(Summaries(twin, nil, 1000), SummarySize) {
+	for summary := range slices.Chunk(Summaries(twin, tally.Span{}, 1000), SummarySize) {
 		if Behind(w.at(s), s, summary) {
 			w.do(s, ToAdopt(twin, vault.BackupID(summary))...)
 			require.False(w, Behind(w.at(s), s, summary))

@@ -87,6 +87,7 @@ type machine struct {
 	at      *rsm.Entry
 	meta    meta
 	version byte // the command's, or plainVersion for an earlier one
+	tallies []tallyChange
 	scratch
 }
 
@@ -107,6 +108,7 @@ func Apply(store rsm.Writer, at *rsm.Entry, raw []byte) ([]byte, error) {
 	before := readMeta(m)
 	m.meta = before
 	result, err := m.run(&command)
+	m.writeTallies()
 	if m.meta != before {
 		m.Set(m.key(metaTable), m.meta.append(append(m.borrow(metaBytes)[:0], m.version)))
 	}
@@ -138,6 +140,9 @@ func (m *machine) run(c *Command) ([]byte, error) {
 		return nil, nil
 	case *Command_Batch:
 		return m.batch(op.Batch.GetCommands()), nil
+	case *Command_Tally:
+		m.tallyMore()
+		return nil, nil
 	case *Command_Tick:
 		return nil, m.tick(op.Tick)
 	case *Command_Epoch:

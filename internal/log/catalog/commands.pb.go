@@ -40,6 +40,7 @@ type Command struct {
 	// Types that are valid to be assigned to Op:
 	//
 	//	*Command_Batch
+	//	*Command_Tally
 	//	*Command_Begin
 	//	*Command_Touch
 	//	*Command_Abort
@@ -167,6 +168,15 @@ func (x *Command) GetBatch() *Batch {
 		}
 	}
 	return nil
+}
+
+func (x *Command) GetTally() bool {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Tally); ok {
+			return x.Tally
+		}
+	}
+	return false
 }
 
 func (x *Command) GetBegin() *Begin {
@@ -564,6 +574,11 @@ type Command_Batch struct {
 	Batch *Batch `protobuf:"bytes,2,opt,name=batch,proto3,oneof"`
 }
 
+type Command_Tally struct {
+	// Level 4: sums the next records, until all are summed.
+	Tally bool `protobuf:"varint,2400,opt,name=tally,proto3,oneof"`
+}
+
 type Command_Begin struct {
 	// At an upload's or a backup's home.
 	Begin *Begin `protobuf:"bytes,3,opt,name=begin,proto3,oneof"`
@@ -753,6 +768,8 @@ type Command_Identify struct {
 }
 
 func (*Command_Batch) isCommand_Op() {}
+
+func (*Command_Tally) isCommand_Op() {}
 
 func (*Command_Begin) isCommand_Op() {}
 
@@ -3463,14 +3480,15 @@ var File_internal_log_catalog_commands_proto protoreflect.FileDescriptor
 
 const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\n" +
-	"#internal/log/catalog/commands.proto\x12\x11lockvault.catalog\x1a\"internal/formats/audit/event.proto\x1a\"internal/log/catalog/records.proto\x1a\"internal/protocol/api/ticket.proto\"\x85\x14\n" +
+	"#internal/log/catalog/commands.proto\x12\x11lockvault.catalog\x1a\"internal/formats/audit/event.proto\x1a\"internal/log/catalog/records.proto\x1a\"internal/protocol/api/ticket.proto\"\x9e\x14\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x19\n" +
 	"\x05fence\x18\" \x01(\x06H\x01R\x05fence\x88\x01\x01\x12\x1a\n" +
 	"\x05heard\x18\xa8\x05 \x01(\x06H\x02R\x05heard\x88\x01\x01\x12.\n" +
 	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticket\x12\"\n" +
 	"\fages_parents\x18\xac\a \x01(\bR\vagesParents\x120\n" +
-	"\x05batch\x18\x02 \x01(\v2\x18.lockvault.catalog.BatchH\x00R\x05batch\x120\n" +
+	"\x05batch\x18\x02 \x01(\v2\x18.lockvault.catalog.BatchH\x00R\x05batch\x12\x17\n" +
+	"\x05tally\x18\xe0\x12 \x01(\bH\x00R\x05tally\x120\n" +
 	"\x05begin\x18\x03 \x01(\v2\x18.lockvault.catalog.BeginH\x00R\x05begin\x120\n" +
 	"\x05touch\x18\x04 \x01(\v2\x18.lockvault.catalog.TouchH\x00R\x05touch\x120\n" +
 	"\x05abort\x18\x05 \x01(\v2\x18.lockvault.catalog.AbortH\x00R\x05abort\x123\n" +
@@ -3875,6 +3893,7 @@ func file_internal_log_catalog_commands_proto_init() {
 	file_internal_log_catalog_records_proto_init()
 	file_internal_log_catalog_commands_proto_msgTypes[0].OneofWrappers = []any{
 		(*Command_Batch)(nil),
+		(*Command_Tally)(nil),
 		(*Command_Begin)(nil),
 		(*Command_Touch)(nil),
 		(*Command_Abort)(nil),

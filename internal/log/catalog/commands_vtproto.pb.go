@@ -72,6 +72,15 @@ func (m *Command_Batch) CloneVT() isCommand_Op {
 	return r
 }
 
+func (m *Command_Tally) CloneVT() isCommand_Op {
+	if m == nil {
+		return (*Command_Tally)(nil)
+	}
+	r := new(Command_Tally)
+	r.Tally = m.Tally
+	return r
+}
+
 func (m *Command_Begin) CloneVT() isCommand_Op {
 	if m == nil {
 		return (*Command_Begin)(nil)
@@ -2646,6 +2655,27 @@ func (m *Command_Identify) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_Tally) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_Tally) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i--
+	if m.Tally {
+		dAtA[i] = 1
+	} else {
+		dAtA[i] = 0
+	}
+	i--
+	dAtA[i] = 0x1
+	i--
+	dAtA[i] = 0x96
+	i--
+	dAtA[i] = 0x80
 	return len(dAtA) - i, nil
 }
 func (m *Batch) MarshalVT() (dAtA []byte, err error) {
@@ -5857,6 +5887,15 @@ func (m *Command_Identify) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Command_Tally) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 4
+	return n
+}
 func (m *Batch) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -8691,6 +8730,27 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.Op = &Command_Identify{Identify: v}
 			}
 			iNdEx = postIndex
+		case 2400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tally", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Op = &Command_Tally{Tally: b}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16223,6 +16283,27 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Op = &Command_Identify{Identify: v}
 			}
 			iNdEx = postIndex
+		case 2400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tally", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Op = &Command_Tally{Tally: b}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -74,6 +74,10 @@ func BenchmarkNightOfGroups(b *testing.B) {
 			var err error
 			stores[i], err = lsm.Open(lsm.Config{FS: vfs.NewMem(), Dir: "state", Logger: slog.New(slog.DiscardHandler), Uses: Uses()})
 			require.NoError(b, err)
+			writer := stores[i].Begin()
+			_, err = Apply(writer, new(rsm.Entry), ToTally().Encode())
+			require.NoError(b, err)
+			writer.Publish()
 		}
 		play(stores, 0)
 		b.StartTimer()

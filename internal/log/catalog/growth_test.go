@@ -9,6 +9,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/log/tally"
 )
 
 func (w *world) tableBytes() map[table]int {
@@ -85,7 +86,7 @@ func BenchmarkCompareTombstones(b *testing.B) {
 		state.Set(backupTable.key().id(vault.NewBackupID(0, east, int64(i), i)), encode(&Backup{Sequence: 2, Gone: &Tombstone{}}))
 	}
 	for b.Loop() {
-		for summary := range slices.Chunk(Summaries(&state, nil, count), SummarySize) {
+		for summary := range slices.Chunk(Summaries(&state, tally.Span{}, count), SummarySize) {
 			require.False(b, Behind(&state, west, summary))
 		}
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/log/tally"
 )
 
 // mount gives a site other disks, lets it catch up, and returns the ones that it had.
@@ -211,7 +212,7 @@ func TestR5_AChangeThatTheHomeCancelledIsUndoneWhenTheTwinsDisksReturn(t *testin
 				require.Zero(t, w.change(id, w.hold(Action_HOLD, holds[i])))
 			}
 			w.state[west] = *real
-			for summary := range slices.Chunk(Summaries(w.at(west), nil, 10), SummarySize) {
+			for summary := range slices.Chunk(Summaries(w.at(west), tally.Span{}, 10), SummarySize) {
 				require.False(t, Behind(w.at(east), east, summary), "the home may be starting too")
 			}
 			w.catchUp(west)

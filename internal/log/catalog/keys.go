@@ -3,7 +3,10 @@ package catalog
 import (
 	"encoding/binary"
 	"fmt"
+	"iter"
 	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/rsm"
@@ -123,6 +126,22 @@ func decode[T any, P record[T]](raw []byte) *T {
 	m := new(T)
 	mustDecode(P(m).UnmarshalVTUnsafe(raw))
 	return m
+}
+
+// fieldsOf yields the fields of a stored record without decoding them, each as it follows its tag.
+func fieldsOf(raw []byte) iter.Seq2[protowire.Number, []byte] {
+	return func(yield func(protowire.Number, []byte) bool) {
+		for len(raw) > 0 {
+			number, _, size := protowire.ConsumeField(raw)
+			if size < 0 {
+				mustDecode(protowire.ParseError(size))
+			}
+			if !yield(number, raw[protowire.SizeTag(number):size]) {
+				return
+			}
+			raw = raw[size:]
+		}
+	}
 }
 
 func mustDecode(err error) {

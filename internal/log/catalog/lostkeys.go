@@ -20,4 +20,4 @@ func LostKeys(r rsm.Reader) (ids []vault.BackupID) {
 }
 
 // KeyLostCommand records that b's key is lost, and marks it as damaged.
-func KeyLostCommand(b *Backup) []byte { return revision(b, &Revise_KeyLost{KeyLost: true}) }
+func KeyLostCommand(b *Backup) []byte { return revision(b, &Revise_KeyLost{KeyLost: true}).Encode() }

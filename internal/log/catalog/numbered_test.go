@@ -8,6 +8,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/log/tally"
 )
 
 // forkByNumber leaves a backup with one change at east and another at west, under one number, as 0.4.0 could.
@@ -64,7 +65,7 @@ func TestRecordsOfAnEarlierReleaseThatAgreeAreNotCopied(t *testing.T) {
 		w.do(east, w.decideAs(false, id, false))
 	}
 	for s := range vault.Site(vault.Sites) {
-		require.False(t, Behind(w.at(s), s, Summaries(w.at(s.Other()), nil, 1)))
+		require.False(t, Behind(w.at(s), s, Summaries(w.at(s.Other()), tally.Span{}, 1)))
 	}
 	w.pass(2 * year)
 	require.Zero(t, w.change(id, w.hold(Action_RELEASE, "court")))

@@ -80,12 +80,7 @@ type glance struct {
 // glanceAt reads a stored Backup without decoding the rest of it. A tombstone is not live.
 func glanceAt(raw []byte) (g glance, live bool) {
 	const sourceField, filesField, damagedField, goneField = 2, 6, 18, 22
-	for live = raw != nil; live && len(raw) > 0; {
-		number, _, size := protowire.ConsumeField(raw)
-		if size < 0 {
-			mustDecode(protowire.ParseError(size))
-		}
-		value := raw[protowire.SizeTag(number):size]
+	for number, value := range fieldsOf(raw) {
 		switch number {
 		case sourceField:
 			g.source, _ = protowire.ConsumeBytes(value)
@@ -94,11 +89,10 @@ func glanceAt(raw []byte) (g glance, live bool) {
 		case damagedField:
 			g.damaged = true // false is not stored
 		case goneField:
-			live = false
+			return g, false
 		}
-		raw = raw[size:]
 	}
-	return g, live
+	return g, raw != nil
 }
 
 // reachesLoss reports whether a live backup has chunks that the site knows to be lost. A check marks it damaged only later.

@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/packdir"
 	"github.com/lockvault/lockvault/internal/log/rsm"
@@ -10,7 +12,7 @@ import (
 // has opened every secret of its ID, and an open group those with its prefix. A replica that lags may not have seen a secret
 // open yet, and an old log never will, so "false" alone proves nothing.
 func SecretOpen(r rsm.Reader, s vault.Site, id vault.BackupID, secret uint64) bool {
-	b := storedBackup(r, id)
+	b := storedKeys(r, id, s)
 	if b == nil {
 		if storedUpload(r, id) != nil || r.Get(groupKey(r, uint32(secret>>32))) != nil {
 			return true
@@ -19,6 +21,42 @@ func SecretOpen(r rsm.Reader, s vault.Site, id vault.BackupID, secret uint64) bo
 	}
 	b = b.kept()
 	return b != nil && (b.Wraps[s].GetSecret() == secret || b.FreshSecret == secret && secret != 0)
+}
+
+// KeptKeys is Kept for a caller that needs only the ID, the fresh secret, and site s's secret and its holders.
+func KeptKeys(r rsm.Reader, id vault.BackupID, s vault.Site) *Backup {
+	if b := storedKeys(r, id, s); b != nil {
+		return b.kept()
+	}
+	return ParkedRecord(r, id)
+}
+
+// storedKeys is storedBackup, but of a live record it decodes only what KeptKeys gives. Every node of a cell looks
+// several times at each key that is repaired.
+func storedKeys(r rsm.Reader, id vault.BackupID, s vault.Site) *Backup {
+	const idField, wrapsField, freshField, goneField = 1, 9, 19, 22
+	raw := r.Get(keyFor(r, backupTable).id(id))
+	if raw == nil {
+		return nil
+	}
+	b := &Backup{Wraps: make([]*Wrap, 0, vault.Sites)}
+	for number, value := range fieldsOf(raw) {
+		switch number {
+		case idField:
+			b.Id, _ = protowire.ConsumeBytes(value)
+		case wrapsField:
+			var wrap *Wrap
+			if encoded, _ := protowire.ConsumeBytes(value); len(b.Wraps) == int(s) {
+				wrap = decode[Wrap](encoded)
+			}
+			b.Wraps = append(b.Wraps, wrap)
+		case freshField:
+			b.FreshSecret, _ = protowire.ConsumeVarint(value)
+		case goneField:
+			return decode[Backup](raw)
+		}
+	}
+	return b
 }
 
 // CheckHolders fails as Busy if this cell has barred a node of the wraps, which may thus leave with its shard (R14).
@@ -49,30 +87,31 @@ func OfEndedGroups(r rsm.Reader, secrets []uint64) func(secret uint64) bool {
 	return func(secret uint64) bool { return ended[uint32(secret>>32)] }
 }
 
-// OpenSecretCommand opens a fresh, nonzero secret for b at this site, and closes any other fresh one.
+// ToOpenSecret opens a fresh, nonzero secret for b at this site, and closes any other fresh one.
 // Like the other revisions, it fails as Busy if b was revised after it was read.
-func OpenSecretCommand(b *Backup, secret uint64) []byte {
+func ToOpenSecret(b *Backup, secret uint64) *Command {
 	return revision(b, &Revise_OpenSecret{OpenSecret: secret})
 }
 
-// SwitchSecretCommand makes the fresh secret the backup's, and closes the old one.
-func SwitchSecretCommand(id vault.BackupID, wrap *Wrap) []byte {
+// ToSwitchSecret makes the fresh secret the backup's, and closes the old one.
+func ToSwitchSecret(id vault.BackupID, wrap *Wrap) *Command {
 	return revision(&Backup{Id: id[:]}, &Revise_SwitchSecret{SwitchSecret: wrap})
 }
 
 // DamageCommand marks b as damaged at this site, which keeps it from being a parent, or as whole again.
 func DamageCommand(b *Backup, damaged bool) []byte {
-	return revision(b, &Revise_Damaged{Damaged: damaged})
+	return revision(b, &Revise_Damaged{Damaged: damaged}).Encode()
 }
 
-func revision(b *Backup, change isRevise_Change) []byte {
-	return (&Command{Id: b.Id, Op: &Command_Revise{Revise: &Revise{Revision: b.Revision, Change: change}}}).Encode()
+func revision(b *Backup, change isRevise_Change) *Command {
+	return &Command{Id: b.Id, Op: &Command_Revise{Revise: &Revise{Revision: b.Revision, Change: change}}}
 }
 
 func (m *machine) revise(id vault.BackupID, c *Revise) error {
-	b := Kept(m, id)
-	if m.version <= locksOnlyVersion {
-		b = liveBackup(m, id)
+	live := liveBackup(m, id)
+	b, before := live, m.itemOf(live)
+	if live == nil && m.version > locksOnlyVersion {
+		b = Kept(m, id)
 	}
 	if b == nil {
 		return NoSuchBackup(id)
@@ -114,7 +153,11 @@ func (m *machine) revise(id vault.BackupID, c *Revise) error {
 		m.Delete(lostKeyTable.key().id(id))
 	}
 	b.Revision++
-	m.putKept(id, b)
+	if live != nil && live.Parking == nil {
+		m.replaceBackup(id, func() tallyItem { return before }, b)
+	} else {
+		m.putKept(id, b)
+	}
 	m.at.Emit(id[:])
 	return nil
 }

@@ -31,7 +31,11 @@ type world struct {
 	serial uint64
 }
 
-func newWorld(t testing.TB) *world { return &world{TB: t, date: dawn} }
+func newWorld(t testing.TB) *world {
+	w := &world{TB: t, date: dawn}
+	t.Cleanup(w.checkTallies)
+	return w
+}
 
 func (w *world) at(s vault.Site) rsm.Reader { return &w.state[s] }
 

@@ -33,6 +33,7 @@ const (
 	lackTable      = 'l' // the cells of this site that lack packs, two bytes each
 	listTable      = 'x' // a List, and the ID of a pack in any cell of the site: its slots on that list
 	listCountTable = 'n' // a List: how many packs it has
+	tallyTable     = '#' // sums of the pack table
 )
 
 // The first byte of each event.
@@ -131,6 +132,9 @@ func (d *directory) run(c *Command) error {
 		return nil
 	case c.Bar != nil:
 		d.bar(c.Bar)
+		return nil
+	case c.Tally:
+		d.tallyMore()
 		return nil
 	case c.Fence != nil:
 		d.raiseFence(c.Fence.Before)

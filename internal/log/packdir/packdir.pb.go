@@ -593,7 +593,9 @@ type Command struct {
 	// The IDs of packs whose dead slots may wait no longer.
 	EndWaits [][]byte `protobuf:"bytes,200,rep,name=end_waits,json=endWaits,proto3" json:"end_waits,omitempty"`
 	// It takes effect only if its revision is the next.
-	Bar           *Barred `protobuf:"bytes,350,opt,name=bar,proto3" json:"bar,omitempty"`
+	Bar *Barred `protobuf:"bytes,350,opt,name=bar,proto3" json:"bar,omitempty"`
+	// Level 4: sums the next records, until all are summed.
+	Tally         bool `protobuf:"varint,2400,opt,name=tally,proto3" json:"tally,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -738,6 +740,13 @@ func (x *Command) GetBar() *Barred {
 		return x.Bar
 	}
 	return nil
+}
+
+func (x *Command) GetTally() bool {
+	if x != nil {
+		return x.Tally
+	}
+	return false
 }
 
 // Result is what a command returns.
@@ -1925,7 +1934,7 @@ const file_internal_log_packdir_packdir_proto_rawDesc = "" +
 	"\x0edoubtful_packs\x18\x8d\x01 \x01(\x04R\rdoubtfulPacks\x12\x1e\n" +
 	"\n" +
 	"wide_packs\x18\xa6\x04 \x01(\x04R\twidePacks\x12&\n" +
-	"\x0enarrowed_packs\x18\xa7\x04 \x01(\x04R\rnarrowedPacks\"\xc2\x06\n" +
+	"\x0enarrowed_packs\x18\xa7\x04 \x01(\x04R\rnarrowedPacks\"\xd9\x06\n" +
 	"\aCommand\x127\n" +
 	"\bregister\x18\x01 \x01(\v2\x1b.lockvault.packdir.RegisterR\bregister\x121\n" +
 	"\x06rescue\x18\x02 \x01(\v2\x19.lockvault.packdir.RescueR\x06rescue\x12.\n" +
@@ -1944,7 +1953,8 @@ const file_internal_log_packdir_packdir_proto_rawDesc = "" +
 	"\fmark_missing\x18\x8c\x01 \x01(\v2\x1e.lockvault.packdir.MarkMissingR\vmarkMissing\x125\n" +
 	"\arecount\x18\x8d\x01 \x01(\v2\x1a.lockvault.packdir.TrimmedR\arecount\x12\x1c\n" +
 	"\tend_waits\x18\xc8\x01 \x03(\fR\bendWaits\x12,\n" +
-	"\x03bar\x18\xde\x02 \x01(\v2\x19.lockvault.packdir.BarredR\x03bar\"6\n" +
+	"\x03bar\x18\xde\x02 \x01(\v2\x19.lockvault.packdir.BarredR\x03bar\x12\x15\n" +
+	"\x05tally\x18\xe0\x12 \x01(\bR\x05tally\"6\n" +
 	"\x06Result\x12\x14\n" +
 	"\x05cycle\x18\x01 \x01(\x04R\x05cycle\x12\x16\n" +
 	"\x06missed\x18\x02 \x01(\fR\x06missed\"\x9b\x01\n" +

@@ -10,7 +10,10 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/log/tally/tallytest"
 )
+
+var tallies = tallytest.Machine{Name: rsm.Packdir, Apply: Apply, Step: (&Command{Tally: true}).Encode(), Done: Tallied}
 
 type fixture struct {
 	t     require.TestingT
@@ -21,7 +24,13 @@ type fixture struct {
 func (f *fixture) try(c *Command) (*Result, error) {
 	f.index++
 	at := &rsm.Entry{Index: f.index, Emit: func([]byte) {}}
+	if f.index == 2 { // so that there is a record to sum, and later ones are summed as they change
+		require.NoError(f.t, tallies.Sum(&f.store, at))
+	}
 	raw, err := Apply(&f.store, at, c.Encode())
+	if f.index < 100 {
+		require.NoError(f.t, tallies.Check(&f.store, at))
+	}
 	result := new(Result)
 	require.NoError(f.t, result.UnmarshalVT(raw))
 	return result, err
@@ -150,7 +159,8 @@ func TestRemovedPackStaysGoneAndLeavesNothing(t *testing.T) {
 		f.cycle()
 	}
 	for k := range f.store.Scan(nil, nil) {
-		require.Contains(t, []byte{cycleTable, totalsTable, fenceTable}, k[1])
+		require.Contains(t, []byte{cycleTable, totalsTable, fenceTable, tallyTable}, k[1])
+		require.True(t, k[1] != tallyTable || slices.Equal(k, tallied))
 	}
 }
 

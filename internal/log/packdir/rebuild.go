@@ -6,6 +6,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/log/tally"
 )
 
 const cellIDSize = 2
@@ -64,11 +65,11 @@ func (d *directory) resume(c *Resume) {
 	}
 }
 
-// IDs returns up to limit of the packs that have slots left, after one ID (nil for the start).
-func IDs(r rsm.Reader, after []byte, limit int) (ids []vault.PackID) {
-	for _, raw := range r.Scan(append(key(packTable, after), 0), rsm.PrefixEnd(key(packTable, nil))) {
+// IDs returns up to limit of the packs that have slots left, from the start of a span.
+func IDs(r rsm.Reader, span tally.Span, limit int) (ids []vault.PackID) {
+	for _, raw := range r.Scan(span.Keys(key(packTable, nil))) {
 		p := new(Pack)
-		if mustRead(p.UnmarshalVTUnsafe(raw)); p.Merged || p.KeptSlots().Empty() {
+		if mustRead(p.UnmarshalVTUnsafe(raw)); !p.share().copyable {
 			continue
 		}
 		if ids = append(ids, p.PackID()); len(ids) == limit {

@@ -85,12 +85,13 @@ type share struct {
 	missing, doubtful                     uint64
 	wide, narrowed                        uint64
 	dead                                  bool // it belongs in the dead table
+	copyable                              bool // a twin that lacks it should copy it
 }
 
 func (p *Pack) share() share {
 	reclaimed, trimmed := p.ReclaimedSlots().Len(), p.TrimmedSlots().Len()
 	s := share{packs: 1, chunks: uint64(int(p.Slots) - reclaimed), condemned: uint64(p.CondemnedSlots().Len())}
-	s.dead = trimmed < reclaimed
+	s.dead, s.copyable = trimmed < reclaimed, !p.Merged && s.chunks > 0
 	if s.chunks > 0 {
 		s.bytes = p.Bytes * s.chunks / uint64(int(p.Slots)-trimmed)
 		if p.Lost || !p.SpoiltSlots().Empty() {
@@ -144,6 +145,7 @@ func (d *directory) remove(p *Pack) {
 
 func (d *directory) account(p *Pack, before, after share) {
 	d.changed = true
+	d.retally(p.Id, before.copyable, after.copyable)
 	d.totals.Packs += after.packs - before.packs
 	d.totals.WidePacks += after.wide - before.wide
 	d.totals.NarrowedPacks += after.narrowed - before.narrowed

@@ -2,7 +2,6 @@ package check
 
 import (
 	"context"
-	"encoding/binary"
 	"math"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -14,43 +13,24 @@ import (
 
 const formatVersion = 1
 
-var (
-	cursorKey = []byte{byte(rsm.Check), 'c'}
-	markedKey = []byte{byte(rsm.Check), 'm'}
-)
+var cursorKey = []byte{byte(rsm.Check), 'c'}
 
-// Apply is the rsm.Check machine.
-func Apply(store rsm.Writer, at *rsm.Entry, raw []byte) ([]byte, error) {
-	const what = "a command of the routine check"
-	if err := rsm.CheckFormat(what, raw, formatVersion); err != nil {
+// Apply is the rsm.Check machine, whose one command is the cursor to save.
+func Apply(store rsm.Writer, _ *rsm.Entry, command []byte) ([]byte, error) {
+	if err := rsm.CheckFormat("the routine check's cursor", command, formatVersion); err != nil {
 		return nil, err
 	}
-	command := new(Command)
-	if err := command.UnmarshalVT(raw[1:]); err != nil {
-		return nil, vault.Errorf(vault.Invalid, "%s is malformed: %v", what, err)
-	}
-	if err := rsm.CheckKnown(what, command); err != nil {
-		return nil, err
-	}
-	if command.GetMarked() {
-		store.Set(markedKey, binary.BigEndian.AppendUint64(nil, at.Index))
-	} else {
-		store.Set(cursorKey, raw)
-	}
+	store.Set(cursorKey, command)
 	return nil, nil
 }
 
 // savedCursor returns nil unless the state has a cursor that can be read, and names no place beyond the log's end.
 func savedCursor(r rsm.Reader, applied uint64) *Cursor {
-	raw, command := r.Get(cursorKey), new(Command)
-	if len(raw) == 0 || raw[0] != formatVersion || command.UnmarshalVT(raw[1:]) != nil {
+	raw, c := r.Get(cursorKey), new(Cursor)
+	if len(raw) == 0 || raw[0] != formatVersion || c.UnmarshalVT(raw[1:]) != nil {
 		return nil
 	}
-	c := command.GetSave()
-	if max(c.GetFiled(), c.GetDaily().GetUpTo(), c.GetSearched(), c.GetSearch().GetMarked()) > applied {
-		return nil
-	}
-	if c.GetDaily() != nil && c.Daily.Shares == 0 {
+	if max(c.Filed, c.Daily.GetUpTo()) > applied || c.Daily != nil && c.Daily.Shares == 0 {
 		return nil
 	}
 	return c
@@ -59,31 +39,14 @@ func savedCursor(r rsm.Reader, applied uint64) *Cursor {
 // Days returns how many daily checks the cell has ended.
 func Days(r rsm.Reader) uint64 { return savedCursor(r, math.MaxUint64).GetDay() }
 
-// lastMarked returns the index of the log at which a check last said that it had left a backup marked, or 0.
-func lastMarked(r rsm.Reader) uint64 {
-	if raw := r.Get(markedKey); len(raw) == 8 {
-		return binary.BigEndian.Uint64(raw)
-	}
-	return 0
-}
-
-// logs reports whether the cluster's level allows the commands. Before that each node has a cursor of its own, in memory.
-func (s *service) logs() bool { return s.Level() >= vault.LineLevel }
-
-func (s *service) propose(ctx context.Context, command *Command) error {
-	if !s.logs() {
+// saveCursor logs nothing below level 4, at which each node has a cursor of its own, in memory.
+func (s *service) saveCursor(ctx context.Context, c *Cursor) error {
+	if s.Level() < vault.LineLevel {
 		return nil
 	}
-	raw, err := command.MarshalVT()
+	raw, err := c.MarshalVT()
 	if err == nil {
 		_, err = s.Log.Propose(ctx, rsm.Check, append([]byte{formatVersion}, raw...))
 	}
 	return err
-}
-
-// noteMarks has the marked backups checked again each day. If that is not logged they wait for their share's turn.
-func (s *service) noteMarks(ctx context.Context) {
-	if err := s.propose(ctx, &Command{Op: &Command_Marked{Marked: true}}); err != nil && ctx.Err() == nil {
-		s.Logger.Warn("noting that backups are damaged failed", "error", err)
-	}
 }

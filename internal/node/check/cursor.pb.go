@@ -87,9 +87,7 @@ type Cursor struct {
 	// Set while a daily check is under way.
 	Daily *Daily `protobuf:"bytes,4,opt,name=daily,proto3" json:"daily,omitempty"`
 	// Set while a search for backups that are hit by a loss, or marked, is under way.
-	Search *Search `protobuf:"bytes,5,opt,name=search,proto3" json:"search,omitempty"`
-	// The index of the last Command.marked before the last search that has ended. Absent before the first.
-	Searched      *uint64 `protobuf:"varint,6,opt,name=searched,proto3,oneof" json:"searched,omitempty"`
+	Search        *Search `protobuf:"bytes,5,opt,name=search,proto3" json:"search,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -157,13 +155,6 @@ func (x *Cursor) GetSearch() *Search {
 		return x.Search
 	}
 	return nil
-}
-
-func (x *Cursor) GetSearched() uint64 {
-	if x != nil && x.Searched != nil {
-		return *x.Searched
-	}
-	return 0
 }
 
 type Daily struct {
@@ -240,10 +231,8 @@ func (x *Daily) GetPlace() *Place {
 type Search struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A digest of the losses that it began with.
-	Losses uint64 `protobuf:"fixed64,1,opt,name=losses,proto3" json:"losses,omitempty"`
-	// The index of the last Command.marked when it began.
-	Marked        uint64 `protobuf:"varint,2,opt,name=marked,proto3" json:"marked,omitempty"`
-	Place         *Place `protobuf:"bytes,3,opt,name=place,proto3" json:"place,omitempty"`
+	Losses        uint64 `protobuf:"fixed64,1,opt,name=losses,proto3" json:"losses,omitempty"`
+	Place         *Place `protobuf:"bytes,2,opt,name=place,proto3" json:"place,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -285,102 +274,12 @@ func (x *Search) GetLosses() uint64 {
 	return 0
 }
 
-func (x *Search) GetMarked() uint64 {
-	if x != nil {
-		return x.Marked
-	}
-	return 0
-}
-
 func (x *Search) GetPlace() *Place {
 	if x != nil {
 		return x.Place
 	}
 	return nil
 }
-
-type Command struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Types that are valid to be assigned to Op:
-	//
-	//	*Command_Save
-	//	*Command_Marked
-	Op            isCommand_Op `protobuf_oneof:"op"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Command) Reset() {
-	*x = Command{}
-	mi := &file_internal_node_check_cursor_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Command) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Command) ProtoMessage() {}
-
-func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_check_cursor_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Command.ProtoReflect.Descriptor instead.
-func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_node_check_cursor_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *Command) GetOp() isCommand_Op {
-	if x != nil {
-		return x.Op
-	}
-	return nil
-}
-
-func (x *Command) GetSave() *Cursor {
-	if x != nil {
-		if x, ok := x.Op.(*Command_Save); ok {
-			return x.Save
-		}
-	}
-	return nil
-}
-
-func (x *Command) GetMarked() bool {
-	if x != nil {
-		if x, ok := x.Op.(*Command_Marked); ok {
-			return x.Marked
-		}
-	}
-	return false
-}
-
-type isCommand_Op interface {
-	isCommand_Op()
-}
-
-type Command_Save struct {
-	Save *Cursor `protobuf:"bytes,1,opt,name=save,proto3,oneof"`
-}
-
-type Command_Marked struct {
-	// A check has left some backup marked as damaged.
-	Marked bool `protobuf:"varint,2,opt,name=marked,proto3,oneof"`
-}
-
-func (*Command_Save) isCommand_Op() {}
-
-func (*Command_Marked) isCommand_Op() {}
 
 var File_internal_node_check_cursor_proto protoreflect.FileDescriptor
 
@@ -389,28 +288,21 @@ const file_internal_node_check_cursor_proto_rawDesc = "" +
 	" internal/node/check/cursor.proto\x12\x0flockvault.check\";\n" +
 	"\x05Place\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\fR\bposition\"\xd3\x01\n" +
+	"\bposition\x18\x02 \x01(\fR\bposition\"\xa5\x01\n" +
 	"\x06Cursor\x12\x10\n" +
 	"\x03day\x18\x01 \x01(\x04R\x03day\x12\x14\n" +
 	"\x05began\x18\x02 \x01(\x03R\x05began\x12\x14\n" +
 	"\x05filed\x18\x03 \x01(\x04R\x05filed\x12,\n" +
 	"\x05daily\x18\x04 \x01(\v2\x16.lockvault.check.DailyR\x05daily\x12/\n" +
-	"\x06search\x18\x05 \x01(\v2\x17.lockvault.check.SearchR\x06search\x12\x1f\n" +
-	"\bsearched\x18\x06 \x01(\x04H\x00R\bsearched\x88\x01\x01B\v\n" +
-	"\t_searched\"y\n" +
+	"\x06search\x18\x05 \x01(\v2\x17.lockvault.check.SearchR\x06search\"y\n" +
 	"\x05Daily\x12\x13\n" +
 	"\x05up_to\x18\x01 \x01(\x04R\x04upTo\x12\x16\n" +
 	"\x06shares\x18\x02 \x01(\rR\x06shares\x12\x15\n" +
 	"\x06at_old\x18\x03 \x01(\bR\x05atOld\x12,\n" +
-	"\x05place\x18\x04 \x01(\v2\x16.lockvault.check.PlaceR\x05place\"f\n" +
+	"\x05place\x18\x04 \x01(\v2\x16.lockvault.check.PlaceR\x05place\"N\n" +
 	"\x06Search\x12\x16\n" +
-	"\x06losses\x18\x01 \x01(\x06R\x06losses\x12\x16\n" +
-	"\x06marked\x18\x02 \x01(\x04R\x06marked\x12,\n" +
-	"\x05place\x18\x03 \x01(\v2\x16.lockvault.check.PlaceR\x05place\"X\n" +
-	"\aCommand\x12-\n" +
-	"\x04save\x18\x01 \x01(\v2\x17.lockvault.check.CursorH\x00R\x04save\x12\x18\n" +
-	"\x06marked\x18\x02 \x01(\bH\x00R\x06markedB\x04\n" +
-	"\x02opB4Z2github.com/lockvault/lockvault/internal/node/checkb\x06proto3"
+	"\x06losses\x18\x01 \x01(\x06R\x06losses\x12,\n" +
+	"\x05place\x18\x02 \x01(\v2\x16.lockvault.check.PlaceR\x05placeB4Z2github.com/lockvault/lockvault/internal/node/checkb\x06proto3"
 
 var (
 	file_internal_node_check_cursor_proto_rawDescOnce sync.Once
@@ -424,25 +316,23 @@ func file_internal_node_check_cursor_proto_rawDescGZIP() []byte {
 	return file_internal_node_check_cursor_proto_rawDescData
 }
 
-var file_internal_node_check_cursor_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_node_check_cursor_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_node_check_cursor_proto_goTypes = []any{
-	(*Place)(nil),   // 0: lockvault.check.Place
-	(*Cursor)(nil),  // 1: lockvault.check.Cursor
-	(*Daily)(nil),   // 2: lockvault.check.Daily
-	(*Search)(nil),  // 3: lockvault.check.Search
-	(*Command)(nil), // 4: lockvault.check.Command
+	(*Place)(nil),  // 0: lockvault.check.Place
+	(*Cursor)(nil), // 1: lockvault.check.Cursor
+	(*Daily)(nil),  // 2: lockvault.check.Daily
+	(*Search)(nil), // 3: lockvault.check.Search
 }
 var file_internal_node_check_cursor_proto_depIdxs = []int32{
 	2, // 0: lockvault.check.Cursor.daily:type_name -> lockvault.check.Daily
 	3, // 1: lockvault.check.Cursor.search:type_name -> lockvault.check.Search
 	0, // 2: lockvault.check.Daily.place:type_name -> lockvault.check.Place
 	0, // 3: lockvault.check.Search.place:type_name -> lockvault.check.Place
-	1, // 4: lockvault.check.Command.save:type_name -> lockvault.check.Cursor
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_node_check_cursor_proto_init() }
@@ -450,18 +340,13 @@ func file_internal_node_check_cursor_proto_init() {
 	if File_internal_node_check_cursor_proto != nil {
 		return
 	}
-	file_internal_node_check_cursor_proto_msgTypes[1].OneofWrappers = []any{}
-	file_internal_node_check_cursor_proto_msgTypes[4].OneofWrappers = []any{
-		(*Command_Save)(nil),
-		(*Command_Marked)(nil),
-	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_node_check_cursor_proto_rawDesc), len(file_internal_node_check_cursor_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -58,24 +58,18 @@ type routine struct {
 	Pace
 	log   rsm.Log
 	now   func() time.Time
-	logs  func() bool
 	save  func(context.Context, *Cursor) error
 	check func(context.Context, rsm.Reader, *batch, depth) error
 	// failed is told why a step will be tried again.
 	failed func(error)
 
-	// unsure says that backups may be marked without the log's saying so.
-	unsure atomic.Bool
 	// own stands in for the log's cursor, and outlives a reign, which may not last a day.
 	own atomic.Pointer[Cursor]
 }
 
 func newRoutine(s *service) *routine {
 	return &routine{
-		Pace: cmp.Or(s.Pace, usualPace), log: s.Log, now: s.Clock.Now, logs: s.logs, check: s.checkUnasked,
-		save: func(ctx context.Context, c *Cursor) error {
-			return s.propose(ctx, &Command{Op: &Command_Save{Save: c}})
-		},
+		Pace: cmp.Or(s.Pace, usualPace), log: s.Log, now: s.Clock.Now, save: s.saveCursor, check: s.checkUnasked,
 		failed: func(err error) { s.Logger.Warn("the routine check did not finish", "error", err) },
 	}
 }
@@ -101,6 +95,7 @@ func lossesIn(state rsm.Reader) uint64 {
 type reign struct {
 	*routine
 	cursor  *Cursor
+	saved   bool // the log has had a cursor
 	elected time.Time
 	// seen is the losses that the last search of this reign began with.
 	seen uint64
@@ -109,8 +104,12 @@ type reign struct {
 }
 
 func (r *routine) lead(ctx context.Context, _ uint64) {
-	g := &reign{routine: r, cursor: r.resume(), elected: time.Now(), marksDue: true}
+	g := &reign{routine: r, elected: time.Now(), marksDue: true}
+	g.cursor, g.saved = r.resume()
 	for pace.Tick(ctx, r.Poll) {
+		if !g.saved && time.Since(g.elected) >= r.LeastReign { // or nodes that keep restarting would keep putting the first day off
+			g.saved = r.save(ctx, g.cursor) == nil
+		}
 		for g.plan(); g.cursor.Search != nil || g.dailyMayRun(); g.plan() {
 			if err := g.step(ctx); ctx.Err() != nil {
 				return
@@ -123,15 +122,15 @@ func (r *routine) lead(ctx context.Context, _ uint64) {
 }
 
 // resume returns the log's cursor, or else this node's, or else a new one, to which all backups so far are old.
-func (r *routine) resume() *Cursor {
+func (r *routine) resume() (_ *Cursor, saved bool) {
 	state, release := r.log.Snapshot()
 	defer release()
 	applied := r.log.Applied()
-	if saved := savedCursor(state, applied); saved != nil {
-		return saved
+	if c := savedCursor(state, applied); c != nil {
+		return c, true
 	}
 	r.own.CompareAndSwap(nil, &Cursor{Began: r.now().UnixMilli(), Filed: applied})
-	return r.own.Load().CloneVT()
+	return r.own.Load().CloneVT(), false
 }
 
 func (g *reign) dailyMayRun() bool {
@@ -153,10 +152,8 @@ func (g *reign) plan() {
 	if c.Search != nil {
 		return
 	}
-	losses, marked := lossesIn(state), lastMarked(state)
-	mayBeMarked := c.Searched == nil || *c.Searched != marked || losses != 0 || !g.logs()
-	if g.unsure.Swap(false) || losses != g.seen || g.marksDue && mayBeMarked {
-		c.Search = &Search{Losses: losses, Marked: marked}
+	if losses := lossesIn(state); losses != g.seen || g.marksDue && catalog.MayHaveDamaged(state) {
+		c.Search = &Search{Losses: losses}
 	}
 	g.marksDue = false
 }
@@ -192,7 +189,7 @@ func advanceSearch(state rsm.Reader, c *Cursor, most int) (b *batch, _ depth) {
 		return b.Damaged || anyLost && packdir.ReachesLoss(state, b.EncodedRefs(state)...)
 	}, most)
 	if c.Search.Place == nil {
-		c.Searched, c.Search = &c.Search.Marked, nil
+		c.Search = nil
 	}
 	return b, tables
 }

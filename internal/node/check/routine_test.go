@@ -88,10 +88,8 @@ func (c *cell) newNode() *routine {
 				return err
 			}
 		}
-		return b.each(ctx, state, 1, func(ctx context.Context, b *catalog.Backup) error {
-			if c.checked = append(c.checked, b.ID()); b.Damaged {
-				s.noteMarks(ctx)
-			}
+		return b.each(ctx, state, 1, func(_ context.Context, b *catalog.Backup) error {
+			c.checked = append(c.checked, b.ID())
 			return nil
 		})
 	}
@@ -196,6 +194,8 @@ func TestASearchTakesWhatIsHitOrMarkedAndNoMore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCell(t)
 		ids := c.file(10, 40)
+		_, err := c.Propose(t.Context(), rsm.Catalog, catalog.ToTally().Encode())
+		require.NoError(t, err)
 		require.Empty(t, c.reign(c.newNode(), time.Hour))
 		list := func(lost refset.Set) {
 			_, err := (&packdir.Command{Listing: packdir.List_LOST.Listings(lost, 0, 1)[0]}).Propose(t.Context(), c)
@@ -211,7 +211,6 @@ func TestASearchTakesWhatIsHitOrMarkedAndNoMore(t *testing.T) {
 		list(nil) // while no node leads
 		require.Equal(t, onceEach(ids[39]), c.reign(c.newNode(), time.Hour))
 		mark(ids[39], false)
-		require.Empty(t, c.reign(c.newNode(), time.Hour))
 		settled := c.index
 		require.Empty(t, c.reign(c.newNode(), time.Hour))
 		require.Equal(t, settled, c.index, "with nothing marked, a new leader does not search")
@@ -222,9 +221,9 @@ func TestACursorCountsOnlyIfItCanBeReadAndLiesWithinTheLog(t *testing.T) {
 	c := newCell(t)
 	s := &service{Config: Config{Log: c, Level: func() vault.Level { return c.level }}}
 	for cursor, counts := range map[*Cursor]bool{
-		{Filed: 9}: true, {Filed: 10}: false, {Daily: &Daily{UpTo: 10, Shares: 1}}: false, {Daily: &Daily{}}: false, {Searched: new(uint64(10))}: false,
+		{Filed: 9}: true, {Filed: 10}: false, {Daily: &Daily{UpTo: 10, Shares: 1}}: false, {Daily: &Daily{}}: false,
 	} {
-		require.NoError(t, s.propose(t.Context(), &Command{Op: &Command_Save{Save: cursor}}))
+		require.NoError(t, s.saveCursor(t.Context(), cursor))
 		require.Equal(t, counts, savedCursor(&c.state, 9) != nil, cursor)
 	}
 	c.state.Set(cursorKey, []byte{formatVersion, 0xff})
@@ -256,7 +255,7 @@ func TestBatchesOfAnySizeTakeEachBackupOnce(t *testing.T) {
 
 func FuzzApply(f *testing.F) {
 	f.Add([]byte{formatVersion, 0x10, 1})
-	f.Add([]byte{formatVersion, 0x0a, 2, 0x22, 0})
+	f.Add([]byte{formatVersion, 0x22, 2, 0x10, 1})
 	f.Fuzz(func(t *testing.T, command []byte) {
 		var state rsm.Mem
 		if _, err := Apply(&state, &rsm.Entry{Index: 1}, command); err != nil {

@@ -89,7 +89,10 @@ func (t *task) run(ctx context.Context) (again time.Duration, _ error) {
 func (t *task) search(ctx context.Context) (sources []string) {
 	for after := ""; ctx.Err() == nil; {
 		state, release := t.Log.Snapshot()
-		heads := catalog.Heads(state, after, sourcesPerPage)
+		var heads []catalog.Head
+		if catalog.MayHaveUnidentified(state) {
+			heads = catalog.Heads(state, after, sourcesPerPage)
+		}
 		for _, head := range heads {
 			if after = head.Source; len(catalog.Unidentified(state, after)) > 0 {
 				sources = append(sources, after)

@@ -121,7 +121,11 @@ func (s *Service) findMissed(ctx context.Context) (*missedRecords, error) {
 	} else if seal != nil {
 		missed.add(fmt.Sprintf("entry %d of its own audit trail", seal.Entries), seal.Hash)
 	}
-	for page, err := range summaryPages(ctx, summariesCall, s.twin()) {
+	spans, err := s.spansToRead(ctx, summaryList)
+	if err != nil {
+		return nil, err
+	}
+	for page, err := range summaryList.pages(ctx, summariesCall, s.twin(), spans) {
 		if err == nil {
 			err = s.Log.Barrier(ctx) // so that this state is the later
 		}

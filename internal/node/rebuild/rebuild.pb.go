@@ -420,8 +420,10 @@ func (x *Outline) GetRun() uint64 {
 
 // Page is a part of a list of items of one size. A request holds the last ID seen, if any.
 type Page struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Items         []byte                 `protobuf:"bytes,1,opt,name=items,proto3" json:"items,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Items []byte                 `protobuf:"bytes,1,opt,name=items,proto3" json:"items,omitempty"`
+	// Level 4, in a request: the list ends before the IDs that sort after this.
+	Before        []byte `protobuf:"bytes,2400,opt,name=before,proto3" json:"before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -463,6 +465,121 @@ func (x *Page) GetItems() []byte {
 	return nil
 }
 
+func (x *Page) GetBefore() []byte {
+	if x != nil {
+		return x.Before
+	}
+	return nil
+}
+
+// DigestsRequest asks for the digests of a list, from a range of IDs on. Level 4.
+type DigestsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An rsm.Machine.
+	Machine       uint32 `protobuf:"varint,1,opt,name=machine,proto3" json:"machine,omitempty"`
+	First         uint64 `protobuf:"fixed64,2,opt,name=first,proto3" json:"first,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DigestsRequest) Reset() {
+	*x = DigestsRequest{}
+	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DigestsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DigestsRequest) ProtoMessage() {}
+
+func (x *DigestsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DigestsRequest.ProtoReflect.Descriptor instead.
+func (*DigestsRequest) Descriptor() ([]byte, []int) {
+	return file_internal_node_rebuild_rebuild_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *DigestsRequest) GetMachine() uint32 {
+	if x != nil {
+		return x.Machine
+	}
+	return 0
+}
+
+func (x *DigestsRequest) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+type DigestsReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// False if the cell has yet to sum its records.
+	Tallied bool `protobuf:"varint,1,opt,name=tallied,proto3" json:"tallied,omitempty"`
+	// As tally.Copy.Page writes them. None are left if there are none.
+	Rows          []byte `protobuf:"bytes,2,opt,name=rows,proto3" json:"rows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DigestsReply) Reset() {
+	*x = DigestsReply{}
+	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DigestsReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DigestsReply) ProtoMessage() {}
+
+func (x *DigestsReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DigestsReply.ProtoReflect.Descriptor instead.
+func (*DigestsReply) Descriptor() ([]byte, []int) {
+	return file_internal_node_rebuild_rebuild_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *DigestsReply) GetTallied() bool {
+	if x != nil {
+		return x.Tallied
+	}
+	return false
+}
+
+func (x *DigestsReply) GetRows() []byte {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
 // PullRequest has a node copy one pack from the twin.
 type PullRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -475,7 +592,7 @@ type PullRequest struct {
 
 func (x *PullRequest) Reset() {
 	*x = PullRequest{}
-	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[5]
+	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -487,7 +604,7 @@ func (x *PullRequest) String() string {
 func (*PullRequest) ProtoMessage() {}
 
 func (x *PullRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[5]
+	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -500,7 +617,7 @@ func (x *PullRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullRequest.ProtoReflect.Descriptor instead.
 func (*PullRequest) Descriptor() ([]byte, []int) {
-	return file_internal_node_rebuild_rebuild_proto_rawDescGZIP(), []int{5}
+	return file_internal_node_rebuild_rebuild_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PullRequest) GetPack() []byte {
@@ -528,7 +645,7 @@ type CopyRequest struct {
 
 func (x *CopyRequest) Reset() {
 	*x = CopyRequest{}
-	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[6]
+	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -540,7 +657,7 @@ func (x *CopyRequest) String() string {
 func (*CopyRequest) ProtoMessage() {}
 
 func (x *CopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[6]
+	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -553,7 +670,7 @@ func (x *CopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyRequest.ProtoReflect.Descriptor instead.
 func (*CopyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_node_rebuild_rebuild_proto_rawDescGZIP(), []int{6}
+	return file_internal_node_rebuild_rebuild_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CopyRequest) GetIds() []byte {
@@ -582,7 +699,7 @@ type CopyReply struct {
 
 func (x *CopyReply) Reset() {
 	*x = CopyReply{}
-	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[7]
+	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -594,7 +711,7 @@ func (x *CopyReply) String() string {
 func (*CopyReply) ProtoMessage() {}
 
 func (x *CopyReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[7]
+	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -607,7 +724,7 @@ func (x *CopyReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyReply.ProtoReflect.Descriptor instead.
 func (*CopyReply) Descriptor() ([]byte, []int) {
-	return file_internal_node_rebuild_rebuild_proto_rawDescGZIP(), []int{7}
+	return file_internal_node_rebuild_rebuild_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CopyReply) GetCommands() []*catalog.Command {
@@ -641,7 +758,7 @@ type TrailRequest struct {
 
 func (x *TrailRequest) Reset() {
 	*x = TrailRequest{}
-	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[8]
+	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -653,7 +770,7 @@ func (x *TrailRequest) String() string {
 func (*TrailRequest) ProtoMessage() {}
 
 func (x *TrailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[8]
+	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -666,7 +783,7 @@ func (x *TrailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrailRequest.ProtoReflect.Descriptor instead.
 func (*TrailRequest) Descriptor() ([]byte, []int) {
-	return file_internal_node_rebuild_rebuild_proto_rawDescGZIP(), []int{8}
+	return file_internal_node_rebuild_rebuild_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TrailRequest) GetOrigin() uint32 {
@@ -694,7 +811,7 @@ type RegistryRequest struct {
 
 func (x *RegistryRequest) Reset() {
 	*x = RegistryRequest{}
-	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[9]
+	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -706,7 +823,7 @@ func (x *RegistryRequest) String() string {
 func (*RegistryRequest) ProtoMessage() {}
 
 func (x *RegistryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[9]
+	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -719,7 +836,7 @@ func (x *RegistryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryRequest.ProtoReflect.Descriptor instead.
 func (*RegistryRequest) Descriptor() ([]byte, []int) {
-	return file_internal_node_rebuild_rebuild_proto_rawDescGZIP(), []int{9}
+	return file_internal_node_rebuild_rebuild_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RegistryRequest) GetMachine() uint32 {
@@ -745,7 +862,7 @@ type RegistryReply struct {
 
 func (x *RegistryReply) Reset() {
 	*x = RegistryReply{}
-	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[10]
+	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +874,7 @@ func (x *RegistryReply) String() string {
 func (*RegistryReply) ProtoMessage() {}
 
 func (x *RegistryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[10]
+	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +887,7 @@ func (x *RegistryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryReply.ProtoReflect.Descriptor instead.
 func (*RegistryReply) Descriptor() ([]byte, []int) {
-	return file_internal_node_rebuild_rebuild_proto_rawDescGZIP(), []int{10}
+	return file_internal_node_rebuild_rebuild_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RegistryReply) GetCommands() [][]byte {
@@ -792,7 +909,7 @@ type Deposits struct {
 
 func (x *Deposits) Reset() {
 	*x = Deposits{}
-	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[11]
+	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -804,7 +921,7 @@ func (x *Deposits) String() string {
 func (*Deposits) ProtoMessage() {}
 
 func (x *Deposits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[11]
+	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -817,7 +934,7 @@ func (x *Deposits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deposits.ProtoReflect.Descriptor instead.
 func (*Deposits) Descriptor() ([]byte, []int) {
-	return file_internal_node_rebuild_rebuild_proto_rawDescGZIP(), []int{11}
+	return file_internal_node_rebuild_rebuild_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Deposits) GetDeposits() []*escrow.Deposit {
@@ -844,7 +961,7 @@ type CycleRequest struct {
 
 func (x *CycleRequest) Reset() {
 	*x = CycleRequest{}
-	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[12]
+	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -856,7 +973,7 @@ func (x *CycleRequest) String() string {
 func (*CycleRequest) ProtoMessage() {}
 
 func (x *CycleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[12]
+	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -869,7 +986,7 @@ func (x *CycleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CycleRequest.ProtoReflect.Descriptor instead.
 func (*CycleRequest) Descriptor() ([]byte, []int) {
-	return file_internal_node_rebuild_rebuild_proto_rawDescGZIP(), []int{12}
+	return file_internal_node_rebuild_rebuild_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CycleRequest) GetSettled() bool {
@@ -888,7 +1005,7 @@ type CycleReply struct {
 
 func (x *CycleReply) Reset() {
 	*x = CycleReply{}
-	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[13]
+	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -900,7 +1017,7 @@ func (x *CycleReply) String() string {
 func (*CycleReply) ProtoMessage() {}
 
 func (x *CycleReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[13]
+	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -913,7 +1030,7 @@ func (x *CycleReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CycleReply.ProtoReflect.Descriptor instead.
 func (*CycleReply) Descriptor() ([]byte, []int) {
-	return file_internal_node_rebuild_rebuild_proto_rawDescGZIP(), []int{13}
+	return file_internal_node_rebuild_rebuild_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CycleReply) GetBegun() uint64 {
@@ -935,7 +1052,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[14]
+	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -947,7 +1064,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[14]
+	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -960,7 +1077,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_node_rebuild_rebuild_proto_rawDescGZIP(), []int{14}
+	return file_internal_node_rebuild_rebuild_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Progress) GetFence() uint64 {
@@ -1009,9 +1126,16 @@ const file_internal_node_rebuild_rebuild_proto_rawDesc = "" +
 	"\x03era\x18\xbe\x01 \x01(\x04R\x03era\x12\x1b\n" +
 	"\bcalendar\x18\xc8\x01 \x01(\x03R\bcalendar\x122\n" +
 	"\x06backed\x18\xdc\x01 \x03(\v2\x19.lockvault.rebuild.BackedR\x06backed\x12\x11\n" +
-	"\x03run\x18\xe6\x01 \x01(\x04R\x03runJ\x06\b\xd2\x01\x10\xd3\x01\"\x1c\n" +
+	"\x03run\x18\xe6\x01 \x01(\x04R\x03runJ\x06\b\xd2\x01\x10\xd3\x01\"5\n" +
 	"\x04Page\x12\x14\n" +
-	"\x05items\x18\x01 \x01(\fR\x05items\"5\n" +
+	"\x05items\x18\x01 \x01(\fR\x05items\x12\x17\n" +
+	"\x06before\x18\xe0\x12 \x01(\fR\x06before\"@\n" +
+	"\x0eDigestsRequest\x12\x18\n" +
+	"\amachine\x18\x01 \x01(\rR\amachine\x12\x14\n" +
+	"\x05first\x18\x02 \x01(\x06R\x05first\"<\n" +
+	"\fDigestsReply\x12\x18\n" +
+	"\atallied\x18\x01 \x01(\bR\atallied\x12\x12\n" +
+	"\x04rows\x18\x02 \x01(\fR\x04rows\"5\n" +
 	"\vPullRequest\x12\x12\n" +
 	"\x04pack\x18\x01 \x01(\fR\x04pack\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x03R\x04step\"3\n" +
@@ -1061,7 +1185,7 @@ func file_internal_node_rebuild_rebuild_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_node_rebuild_rebuild_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_node_rebuild_rebuild_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_node_rebuild_rebuild_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_node_rebuild_rebuild_proto_goTypes = []any{
 	(Stage)(0),                  // 0: lockvault.rebuild.Stage
 	(*Nothing)(nil),             // 1: lockvault.rebuild.Nothing
@@ -1069,30 +1193,32 @@ var file_internal_node_rebuild_rebuild_proto_goTypes = []any{
 	(*Standing)(nil),            // 3: lockvault.rebuild.Standing
 	(*Outline)(nil),             // 4: lockvault.rebuild.Outline
 	(*Page)(nil),                // 5: lockvault.rebuild.Page
-	(*PullRequest)(nil),         // 6: lockvault.rebuild.PullRequest
-	(*CopyRequest)(nil),         // 7: lockvault.rebuild.CopyRequest
-	(*CopyReply)(nil),           // 8: lockvault.rebuild.CopyReply
-	(*TrailRequest)(nil),        // 9: lockvault.rebuild.TrailRequest
-	(*RegistryRequest)(nil),     // 10: lockvault.rebuild.RegistryRequest
-	(*RegistryReply)(nil),       // 11: lockvault.rebuild.RegistryReply
-	(*Deposits)(nil),            // 12: lockvault.rebuild.Deposits
-	(*CycleRequest)(nil),        // 13: lockvault.rebuild.CycleRequest
-	(*CycleReply)(nil),          // 14: lockvault.rebuild.CycleReply
-	(*Progress)(nil),            // 15: lockvault.rebuild.Progress
-	(*audit.Seal)(nil),          // 16: lockvault.audit.Seal
-	(*catalog.SourceHolds)(nil), // 17: lockvault.catalog.SourceHolds
-	(*Backed)(nil),              // 18: lockvault.rebuild.Backed
-	(*catalog.Command)(nil),     // 19: lockvault.catalog.Command
-	(*escrow.Deposit)(nil),      // 20: lockvault.escrow.Deposit
+	(*DigestsRequest)(nil),      // 6: lockvault.rebuild.DigestsRequest
+	(*DigestsReply)(nil),        // 7: lockvault.rebuild.DigestsReply
+	(*PullRequest)(nil),         // 8: lockvault.rebuild.PullRequest
+	(*CopyRequest)(nil),         // 9: lockvault.rebuild.CopyRequest
+	(*CopyReply)(nil),           // 10: lockvault.rebuild.CopyReply
+	(*TrailRequest)(nil),        // 11: lockvault.rebuild.TrailRequest
+	(*RegistryRequest)(nil),     // 12: lockvault.rebuild.RegistryRequest
+	(*RegistryReply)(nil),       // 13: lockvault.rebuild.RegistryReply
+	(*Deposits)(nil),            // 14: lockvault.rebuild.Deposits
+	(*CycleRequest)(nil),        // 15: lockvault.rebuild.CycleRequest
+	(*CycleReply)(nil),          // 16: lockvault.rebuild.CycleReply
+	(*Progress)(nil),            // 17: lockvault.rebuild.Progress
+	(*audit.Seal)(nil),          // 18: lockvault.audit.Seal
+	(*catalog.SourceHolds)(nil), // 19: lockvault.catalog.SourceHolds
+	(*Backed)(nil),              // 20: lockvault.rebuild.Backed
+	(*catalog.Command)(nil),     // 21: lockvault.catalog.Command
+	(*escrow.Deposit)(nil),      // 22: lockvault.escrow.Deposit
 }
 var file_internal_node_rebuild_rebuild_proto_depIdxs = []int32{
 	0,  // 0: lockvault.rebuild.StandingRequest.unless:type_name -> lockvault.rebuild.Stage
 	0,  // 1: lockvault.rebuild.Standing.stage:type_name -> lockvault.rebuild.Stage
-	16, // 2: lockvault.rebuild.Outline.trail_seal:type_name -> lockvault.audit.Seal
-	17, // 3: lockvault.rebuild.Outline.holds:type_name -> lockvault.catalog.SourceHolds
-	18, // 4: lockvault.rebuild.Outline.backed:type_name -> lockvault.rebuild.Backed
-	19, // 5: lockvault.rebuild.CopyReply.commands:type_name -> lockvault.catalog.Command
-	20, // 6: lockvault.rebuild.Deposits.deposits:type_name -> lockvault.escrow.Deposit
+	18, // 2: lockvault.rebuild.Outline.trail_seal:type_name -> lockvault.audit.Seal
+	19, // 3: lockvault.rebuild.Outline.holds:type_name -> lockvault.catalog.SourceHolds
+	20, // 4: lockvault.rebuild.Outline.backed:type_name -> lockvault.rebuild.Backed
+	21, // 5: lockvault.rebuild.CopyReply.commands:type_name -> lockvault.catalog.Command
+	22, // 6: lockvault.rebuild.Deposits.deposits:type_name -> lockvault.escrow.Deposit
 	7,  // [7:7] is the sub-list for method output_type
 	7,  // [7:7] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
@@ -1113,7 +1239,7 @@ func file_internal_node_rebuild_rebuild_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_node_rebuild_rebuild_proto_rawDesc), len(file_internal_node_rebuild_rebuild_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -152,6 +152,7 @@ func New(config Config) *Service {
 	s.Log.Lead(s.checkAlone)
 	s.logFrom(Stage_OPEN).Lead(s.backfill)
 	s.logFrom(Stage_OPEN).Lead(s.watchTwin)
+	s.logFrom(Stage_OPEN).Lead(s.keepTallied)
 	return s
 }
 

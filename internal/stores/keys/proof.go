@@ -66,8 +66,8 @@ func (s *Service) destroyProved(ctx context.Context, suspects []secretName, onDi
 	for _, name := range suspects {
 		isFound := onDisk || s.doubts.onDisk[name]
 		switch delete(s.doubts.onDisk, name); {
-		case s.mustKeep(state, catalog.Kept(state, name.backup), name):
-		case keyUnwanted(state, name.backup), level >= compared && !isFound:
+		case s.mustKeep(state, s.keysOf(state, name.backup), name):
+		case level >= compared && !isFound, keyUnwanted(state, name.backup):
 			proved = append(proved, name)
 		default:
 			if s.doubts.onDisk[name] = isFound; level == whole {

@@ -20,17 +20,15 @@ import (
 
 const (
 	// repairsAtOnce paces repair, and lets it share batches.
-	repairsAtOnce = 256
+	repairsAtOnce = 512
 	// repairStep is how many are begun between rests, on a node that is busy with backups.
-	repairStep = 2 * repairsAtOnce
+	repairStep = 512
+	// repairRun is how many neighbouring keys are repaired before any others.
+	repairRun = 16 * repairStep
 	// leastStepTime is what a step counts for, however quick: its work falls on the whole cell.
 	leastStepTime = 100 * time.Millisecond
 	repairPause   = time.Second
 	rewriteTime   = 3 * callTimeout
-	// memberCheck is how often a leader looks for dead and leaving nodes.
-	memberCheck = 2 * time.Second
-	// deadGrace spares a node that is only restarting the rewrite of all its keys.
-	deadGrace = 20 * time.Second
 )
 
 // repairOwn rewrites the keys of which this node has lost its shard.
@@ -42,123 +40,36 @@ func (s *Service) repairOwn(ctx context.Context) {
 		case <-s.lacking.wake:
 		}
 		s.ownRepairs.Store(int64(s.lacking.add()))
-		ids := s.lacking.take()
-		s.noteMending(ids)
-		failed := s.repairAll(ctx, ids, func(b *catalog.Backup) bool { return s.lacks(b) && !s.isLost(b.ID()) })
-		s.lacking.add(failed...)
-		s.noteMending(nil)
+		runs, anyFailed := s.beginMending(), false
+		// At random, so that two nodes which lack the same keys seldom meet at one.
+		for _, at := range rand.Perm(len(runs)) {
+			failed := s.repairAll(ctx, runs[at], func(b *catalog.Backup) bool { return s.lacks(b) && !s.isLost(b.ID()) })
+			s.lacking.add(failed...)
+			s.ownRepairs.Add(int64(len(failed) - len(runs[at])))
+			s.noteMended(at)
+			anyFailed = anyFailed || len(failed) > 0
+		}
 		s.ownRepairs.Store(0)
-		if len(failed) > 0 {
+		if anyFailed {
 			// At random, since another node may be repairing the same keys.
 			pace.Sleep(ctx, rand.N(repairPause))
 		}
 	}
 }
 
-func (s *Service) noteMending(ids []vault.BackupID) {
+// beginMending takes the keys that this node lacks, in runs of neighbouring IDs, whose records lie together on every replica's disk.
+func (s *Service) beginMending() [][]vault.BackupID {
 	s.lacking.mu.Lock()
 	defer s.lacking.mu.Unlock()
-	s.mending = ids
+	runs := slices.Collect(slices.Chunk(slices.SortedFunc(maps.Keys(s.lacking.ids), compareIDs), repairRun))
+	s.lacking.ids, s.mending = map[vault.BackupID]uint64{}, slices.Clone(runs)
+	return runs
 }
 
-// watchMembers, on the leader, rewrites the keys that have shards on nodes that
-// are dead, leaving or gone.
-func (s *Service) watchMembers(ctx context.Context, _ uint64) {
-	defer s.strandedKeys.Store(0)
-	var usable, clean map[uint32]bool // clean: the usable nodes when no key was stranded
-	var since time.Time
-	for pace.Tick(ctx, memberCheck) {
-		now, dying := s.usableNodes()
-		if s.keylessFiled.Swap(false) {
-			clean = nil
-		}
-		if !maps.Equal(now, usable) {
-			usable, since = now, time.Now()
-		} else if maps.Equal(now, clean) && !slices.ContainsFunc(s.Peers.Members(), (*site.Node).GetLeaving) { // which may take shards yet
-			continue
-		}
-		isStranded := func(b *catalog.Backup) bool { return missingFrom(s.wrapIn(b), usable) > 0 }
-		stranded := s.survey(usable)
-		if clean = nil; len(stranded) == 0 && time.Since(since) > callTimeout { // by then no write can name another node
-			clean = usable
-		}
-		if len(stranded) > 0 && staying(usable) >= vault.KeyShards && !dying {
-			s.strandedKeys.Store(int64(len(s.repairAll(ctx, stranded, isStranded))))
-		} else if len(stranded) > 0 {
-			s.awaitChange(ctx, usable)
-		}
-	}
-}
-
-// awaitChange saves surveying again and again while nothing can be done.
-func (s *Service) awaitChange(ctx context.Context, usable map[uint32]bool) {
-	for began := time.Now(); time.Since(began) < deadGrace && pace.Sleep(ctx, memberCheck/8); {
-		if now, _ := s.usableNodes(); !maps.Equal(now, usable) {
-			s.survey(now)
-			return
-		}
-	}
-}
-
-// usableNodes has the live nodes: true for those that stay. It also reports whether one that stays is down, and has not been for deadGrace.
-func (s *Service) usableNodes() (usable map[uint32]bool, dying bool) {
-	usable = map[uint32]bool{}
-	for _, node := range s.Peers.Members() {
-		switch lasted, down := site.DownFor(s.Peers, node.NodeID()); {
-		case !down:
-			usable[node.Id] = !node.Leaving
-		case !node.Leaving && lasted < deadGrace:
-			dying = true
-		}
-	}
-	return usable, dying
-}
-
-// survey finds the keys with shards outside the usable nodes, and notes them for Report.
-func (s *Service) survey(usable map[uint32]bool) (stranded []vault.BackupID) {
-	state, release := s.Log.Snapshot()
-	defer release()
-	worst, self, isWhole := 0, s.Peers.Self().SiteID(), s.trust() == whole
-	for id, wrap := range catalog.Wraps(state, self) {
-		// A key with no shards is a rebuild's to fetch, unless it came back by itself. A lost one is sought apart.
-		ours := len(wrap.Nodes) > 0 || isWhole && catalog.GetBackup(state, id).ReinstatedKeyless(self)
-		if missingFrom(wrap, usable) > 0 && ours && !catalog.KeyLost(state, id) {
-			stranded, worst = append(stranded, id), max(worst, unreachable(wrap, usable))
-		}
-	}
-	s.worstMissing.Store(int64(worst))
-	s.strandedKeys.Store(int64(len(stranded)))
-	return stranded
-}
-
-func staying(usable map[uint32]bool) (count int) {
-	for _, stays := range usable {
-		if stays {
-			count++
-		}
-	}
-	return count
-}
-
-// unreachable counts the shards that are on no live node. One that is leaving can still be read.
-func unreachable(wrap *catalog.Wrap, usable map[uint32]bool) int {
-	missing := vault.KeyShards
-	for _, node := range wrap.GetNodes() {
-		if _, live := usable[node]; live {
-			missing--
-		}
-	}
-	return missing
-}
-
-func missingFrom(wrap *catalog.Wrap, usable map[uint32]bool) int {
-	missing := vault.KeyShards
-	for _, node := range wrap.GetNodes() {
-		if usable[node] {
-			missing--
-		}
-	}
-	return missing
+func (s *Service) noteMended(run int) {
+	s.lacking.mu.Lock()
+	defer s.lacking.mu.Unlock()
+	s.mending[run] = nil
 }
 
 // repairAll rewrites the keys that still need it, and returns those that failed and are not lost.
@@ -218,7 +129,7 @@ func (s *Service) Rewrite(ctx context.Context, b *catalog.Backup) error {
 		return err
 	}
 	secret := cmp.Or(wrap.GetSecret(), newSecretName())
-	if _, err := s.Log.Propose(ctx, rsm.Catalog, catalog.OpenSecretCommand(b, secret)); err != nil {
+	if err := s.revise(ctx, catalog.ToOpenSecret(b, secret)); err != nil {
 		return err
 	}
 	if wrap == nil {
@@ -231,10 +142,31 @@ func (s *Service) Rewrite(ctx context.Context, b *catalog.Backup) error {
 	if err := s.Log.Barrier(ctx); err != nil {
 		return err
 	}
-	if s.backup(b.ID()) == nil {
+	if !s.keeps(b.ID()) {
 		return catalog.NoSuchBackup(b.ID())
 	}
 	wrap.Earlier = s.earlierWraps(b)
-	_, err = s.Log.Propose(ctx, rsm.Catalog, catalog.SwitchSecretCommand(b.ID(), wrap))
-	return err
+	return s.revise(ctx, catalog.ToSwitchSecret(b.ID(), wrap))
+}
+
+func (s *Service) keeps(id vault.BackupID) (kept bool) {
+	s.Log.View(func(state rsm.Reader) { kept = s.keysOf(state, id) != nil })
+	return kept
+}
+
+// revise logs a command in one with those of other repairs, so that every replica sums their changes together.
+func (s *Service) revise(ctx context.Context, command *catalog.Command) error {
+	result, err := s.revisions.Do(ctx, command, 1)
+	if err != nil {
+		return err
+	}
+	return result.Err()
+}
+
+func (s *Service) logRevisions(ctx context.Context, commands []*catalog.Command) ([]*catalog.Result, error) {
+	raw, err := s.Log.Propose(ctx, rsm.Catalog, catalog.BatchOf(commands).Encode())
+	if err != nil {
+		return nil, err
+	}
+	return catalog.ParseResults(raw)
 }

@@ -22,31 +22,45 @@ const (
 
 var lacksCall = wire.NewMethod[Blob, Blob]("keys.lacks", vault.RoleNode, wire.Ordinary)
 
-// ownLacks returns the keys of which this node awaits a shard, in order.
+// ownLacks returns the first keys of which this node awaits a shard, in order.
 func (s *Service) ownLacks() []vault.BackupID {
 	s.lacking.mu.Lock()
-	ids := slices.AppendSeq(slices.Clone(s.mending), maps.Keys(s.lacking.ids))
+	mending, waiting := slices.Clone(s.mending), slices.Collect(maps.Keys(s.lacking.ids))
 	s.lacking.mu.Unlock()
+	slices.SortFunc(waiting, compareIDs)
+	state, release := s.Log.Snapshot()
+	defer release()
+	firstOf := func(runs ...[]vault.BackupID) (ids []vault.BackupID) {
+		for _, run := range runs {
+			for _, id := range run {
+				if len(ids) == maxLacksListed {
+					return ids
+				}
+				if b := s.keysOf(state, id); b != nil && s.lacks(b) {
+					ids = append(ids, id)
+				}
+			}
+		}
+		return ids
+	}
+	ids := append(firstOf(mending...), firstOf(waiting)...)
 	slices.SortFunc(ids, compareIDs)
-	return slices.Compact(ids)
+	ids = slices.Compact(ids)
+	return ids[:min(len(ids), maxLacksListed)]
 }
 
 // MayLack reports whether this node awaits a shard of some key.
 func (s *Service) MayLack() bool {
 	s.lacking.mu.Lock()
 	defer s.lacking.mu.Unlock()
-	return len(s.lacking.ids)+len(s.mending) > 0
+	return len(s.lacking.ids) > 0 || slices.ContainsFunc(s.mending, func(run []vault.BackupID) bool { return run != nil })
 }
 
 // serveLacks names the first of them, so that nodes which lack the same keys name the same.
 func (s *Service) serveLacks(context.Context, *vault.Identity, *Blob) (*Blob, error) {
 	reply := new(Blob)
 	for _, id := range s.ownLacks() {
-		if b := s.backup(id); b != nil && s.lacks(b) {
-			if reply.Items = append(reply.Items, id[:]...); len(reply.Items) == maxLacksListed*idSize {
-				break
-			}
-		}
+		reply.Items = append(reply.Items, id[:]...)
 	}
 	return reply, nil
 }
@@ -101,8 +115,10 @@ func (s *Service) reportRepairs(report *api.NodeReport) {
 	}
 	usable, _ := s.usableNodes()
 	lackers, _ := s.askLacks(context.Background(), lackTimeout)
-	for id, nodes := range lackers {
-		wrap := s.wrapIn(s.backup(id))
+	state, release := s.Log.Snapshot()
+	defer release()
+	for _, id := range slices.SortedFunc(maps.Keys(lackers), compareIDs) {
+		wrap, nodes := s.wrapIn(s.keysOf(state, id)), lackers[id]
 		if wrap == nil {
 			continue
 		}

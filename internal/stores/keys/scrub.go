@@ -11,6 +11,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/tally"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
@@ -110,14 +111,21 @@ func (s *Service) keepScrubbed(ctx context.Context) {
 	}
 }
 
-// mismatches walks the catalog beside the shards that this node holds, and calls rest after each
-// step. It returns the backups of which the node holds anything but the one shard that it should.
+// mismatches returns the backups of which this node holds anything but the one shard that it should. It walks
+// the catalog beside the shards only where their digests differ, and calls rest after each step of that.
 func (s *Service) mismatches(held []secretName, rest func()) (ids []vault.BackupID) {
-	self, count := s.Peers.Self(), 0
-	slices.SortFunc(held, func(a, b secretName) int { return compareIDs(a.backup, b.backup) })
+	self, count, digests := s.Peers.Self(), 0, map[tally.Range]tally.Digest{}
+	for _, name := range held {
+		digest := digests[catalog.RangeOf(name.backup)]
+		digest.Add(catalog.SecretDigest(name.backup, name.secret))
+		digests[catalog.RangeOf(name.backup)] = digest
+	}
 	state, release := s.Log.Snapshot()
 	defer release()
-	for id, wrap := range catalog.Wraps(state, self.SiteID()) {
+	spans := catalog.SpansUnlike(state, self.Id, digests)
+	held = slices.DeleteFunc(held, func(name secretName) bool { return !tally.AnyHolds(spans, name.backup[:]) })
+	slices.SortFunc(held, func(a, b secretName) int { return compareIDs(a.backup, b.backup) })
+	for id, wrap := range catalog.WrapsIn(state, self.SiteID(), spans) {
 		lacks := slices.Contains(wrap.Nodes, self.Id)
 		for ; len(held) > 0 && compareIDs(held[0].backup, id) <= 0; held = held[1:] {
 			if lacks && held[0] == (secretName{id, wrap.Secret}) {
@@ -135,6 +143,11 @@ func (s *Service) mismatches(held []secretName, rest func()) (ids []vault.Backup
 	}
 	for _, name := range held {
 		ids = append(ids, name.backup)
+	}
+	for id, wrap := range catalog.ParkedWraps(state, self.SiteID()) {
+		if slices.Contains(wrap.Nodes, self.Id) {
+			ids = append(ids, id)
+		}
 	}
 	return ids
 }

@@ -25,12 +25,12 @@ func TestR14_ASecretThatAParkedBackupsCommitHasClosedNeverOpensAgain(t *testing.
 		}
 
 		parked := view(home, func(state rsm.Reader) *catalog.Backup { return catalog.GetParked(state, u.ID()) })
-		open := catalog.OpenSecretCommand(parked, 77)
+		open := catalog.ToOpenSecret(parked, 77).Encode()
 		require.NoError(r, propose(open))
 		require.NoError(r, propose(catalog.ToUnpark(u.ID(), &catalog.Unpark{TwinsWrap: commit.Wraps[west]}).Encode()))
 		require.False(r, view(home, func(state rsm.Reader) bool { return catalog.SecretOpen(state, east, u.ID(), 77) }))
 
 		require.ErrorIs(r, propose(open), vault.Busy, "a log may apply any command again")
-		require.ErrorIs(r, propose(catalog.SwitchSecretCommand(u.ID(), &catalog.Wrap{Secret: 77})), vault.Busy)
+		require.ErrorIs(r, propose(catalog.ToSwitchSecret(u.ID(), &catalog.Wrap{Secret: 77}).Encode()), vault.Busy)
 	})
 }

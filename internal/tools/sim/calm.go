@@ -32,7 +32,7 @@ func (w *world) checkCalm(ctx context.Context) {
 	for limit, gap := time.Now().Add(patience), time.Second; ; gap *= 2 {
 		_, err := admin.GC(ctx)
 		time.Sleep(time.Nanosecond)
-		w.look(func(all states) { err = errors.Join(err, w.untidy(all)) })
+		w.look(func(all states) { err = errors.Join(err, w.untidy(all), w.wrongSums(all)) })
 		if err == nil {
 			w.checkReplicas()
 			w.checkIndex(ctx, admin)

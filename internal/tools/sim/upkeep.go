@@ -2,9 +2,14 @@ package sim
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/packdir"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/log/tally/tallytest"
 	"github.com/lockvault/lockvault/internal/node/check"
 	"github.com/lockvault/lockvault/internal/tools/bench/history"
 )
@@ -75,4 +80,27 @@ func (w *world) checkIndex(ctx context.Context, admin *client.Client) {
 			return
 		}
 	}
+}
+
+var tallies = []tallytest.Machine{
+	{Name: rsm.Catalog, Apply: catalog.Apply, Step: catalog.ToTally().Encode(), Done: catalog.Tallied},
+	{Name: rsm.Packdir, Apply: packdir.Apply, Step: (&packdir.Command{Tally: true}).Encode(), Done: packdir.Tallied},
+}
+
+// wrongSums says which cell lacks the sums of its records, or has others than those give. Comparisons and repairs go by them.
+func (w *world) wrongSums(all states) error {
+	for at, cells := range w.cells {
+		for _, c := range cells {
+			for _, m := range tallies {
+				state := all[at][c.id]
+				if state == nil || !m.Done(state) {
+					return fmt.Errorf("%v is down, or has yet to sum its records", c)
+				}
+				if err := m.Check(state, &rsm.Entry{Site: c.site}); err != nil {
+					return fmt.Errorf("%v: %w", c, err)
+				}
+			}
+		}
+	}
+	return nil
 }
