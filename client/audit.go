@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -68,9 +69,17 @@ type trailReader struct {
 	event  *audit.Event
 	fork   *audit.Event // the last record of a rewrite that verify has met
 	moves  []move
+	start  uint64 // the entries that it takes on an earlier check's word
 
 	at         vault.Site // that gave the first page
 	uncompared bool       // some page came from a cell that had yet to compare itself with its twin
+}
+
+// startAt has a new reader go on from an earlier check's end. The next entry, or the trail's end, must then bear that out.
+func (t *trailReader) startAt(end AuditTrail) {
+	if hash, err := hex.DecodeString(end.Hash); err == nil && end.Entries > 0 {
+		t.Chain, t.start = audit.Chain{Length: end.Entries, Hash: hash}, end.Entries
+	}
 }
 
 // difference is the error for two parts or copies of a trail that do not fit together. Old disks cause that too,
@@ -113,7 +122,7 @@ func (t *trailReader) turnPage(ctx context.Context) error {
 // The reader fails if it may not. With the other site out of reach, the first page stands.
 func (t *trailReader) preferCurrent(ctx context.Context) error {
 	other := t.route.At(t.origin.Other())
-	theirs, err := api.ReadTrail.Call(ctx, other.With(remote.BestEffort), &api.TrailRequest{Origin: uint32(t.origin)})
+	theirs, err := api.ReadTrail.Call(ctx, other.With(remote.BestEffort), &api.TrailRequest{Origin: uint32(t.origin), After: t.start})
 	if err != nil || theirs.Length == 0 {
 		return context.Cause(ctx)
 	}
@@ -212,14 +221,25 @@ func (c *Client) Audit(ctx context.Context) (results iter.Seq2[*AuditEvent, erro
 // A trail that records a rewrite fails too, unless the earlier call saw that. Only then do the ends come with the error.
 func (c *Client) VerifyAudit(ctx context.Context, earlier []AuditTrail) (_ []AuditTrail, failure error) {
 	defer giveKind(&failure)
-	ends, err := c.verifyAudit(ctx, earlier)
+	ends, err := c.verifyAudit(ctx, earlier, false)
 	if ends == nil && KindOf(err) == Damaged { // a site may have gone back and caught up between two reads
-		return c.verifyAudit(ctx, earlier)
+		return c.verifyAudit(ctx, earlier, false)
 	}
 	return ends, err
 }
 
-func (c *Client) verifyAudit(ctx context.Context, earlier []AuditTrail) (ends []AuditTrail, forks error) {
+// VerifyNewAudit is VerifyAudit for the entries after an earlier call's ends, so it does not find an edit of an older one that
+// leaves the later hashes as they were. Unless every copy of each trail goes on from its end, it checks all entries.
+func (c *Client) VerifyNewAudit(ctx context.Context, earlier []AuditTrail) (_ []AuditTrail, failure error) {
+	defer giveKind(&failure)
+	ends, err := c.verifyAudit(ctx, earlier, true)
+	if ends == nil && KindOf(err) == Damaged {
+		return c.VerifyAudit(ctx, earlier)
+	}
+	return ends, err
+}
+
+func (c *Client) verifyAudit(ctx context.Context, earlier []AuditTrail, onlyNew bool) (ends []AuditTrail, forks error) {
 	trails, err := c.trails(ctx, earlier)
 	if err != nil {
 		return nil, err
@@ -234,6 +254,9 @@ func (c *Client) verifyAudit(ctx context.Context, earlier []AuditTrail) (ends []
 		var seen uint64
 		for _, k := range known {
 			seen = max(seen, k.Entries)
+		}
+		if onlyNew && len(known) > 0 {
+			t.startAt(slices.MinFunc(known, func(a, b AuditTrail) int { return cmp.Compare(a.Entries, b.Entries) }))
 		}
 		var copied *AuditTrail
 		if t.route.Reaches(t.origin) && t.route.Reaches(t.origin.Other()) {
@@ -277,7 +300,8 @@ func (c *Client) compareNodes(ctx context.Context, t *trailReader, at vault.Site
 	var all errgroup.Group
 	for _, node := range c.cluster.Map().Members(at, vault.CellID(t.cell)) {
 		all.Go(func() error {
-			reply, err := api.ReadTrail.Call(ctx, c.pool.At(node.Address, node.NodeID()), &api.TrailRequest{Origin: uint32(t.origin), CheckUpTo: t.Length})
+			request := &api.TrailRequest{Origin: uint32(t.origin), After: t.start, CheckUpTo: t.Length}
+			reply, err := api.ReadTrail.Call(ctx, c.pool.At(node.Address, node.NodeID()), request)
 			if KindOf(err) == Damaged || err == nil && (reply.Length != t.Length || !bytes.Equal(reply.Hash, t.Hash)) {
 				seen := trailReader{site: t.site, cell: t.cell, uncompared: err == nil && (t.uncompared || reply.Uncompared)}
 				return seen.difference("the copy of the audit trail on %s differs from another node's", node.Name)
@@ -290,7 +314,7 @@ func (c *Client) compareNodes(ctx context.Context, t *trailReader, at vault.Site
 
 func (t *trailReader) is(known AuditTrail) bool { return known.Site == t.site && known.Cell == t.cell }
 
-// verify reads the whole trail, which must pass through each known point, or have moved it, and through the end of the other site's copy, if that is given.
+// verify reads the rest of the trail, which must pass through each known point, or have moved it, and through the end of the other site's copy, if that is given.
 func (t *trailReader) verify(ctx context.Context, known []AuditTrail, copied *AuditTrail) (*AuditTrail, error) {
 	for more := true; more; more = t.event != nil {
 		known = slices.DeleteFunc(known, func(k AuditTrail) bool { return k.isAt(t.Chain) })

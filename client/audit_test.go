@@ -113,6 +113,33 @@ func TestVerifyAuditFindsAnEditOrAGapInEitherCopy(t *testing.T) {
 	}
 }
 
+func TestACheckOfNewEntriesGoesOnFromAnEarlierOneOrChecksAll(t *testing.T) {
+	short, sound := trailOf(t, "lock", "erase"), trailOf(t, "lock", "erase", "hold", "release")
+	earlier, err := auditorOf(t, short, short).VerifyAudit(t.Context(), nil)
+	require.NoError(t, err)
+	want, err := auditorOf(t, sound, sound).VerifyAudit(t.Context(), nil)
+	require.NoError(t, err)
+	edited := func(at int) *api.TrailReply {
+		trail := sound.CloneVT()
+		trail.Entries[at] = append(trail.Entries[at], 0)
+		return trail
+	}
+	ends, err := auditorOf(t, edited(0), edited(1)).VerifyNewAudit(t.Context(), earlier)
+	require.NoError(t, err, "it reads no older entry")
+	require.Equal(t, want, ends)
+	ends, err = auditorOf(t, sound, trailOf(t, "lock")).VerifyNewAudit(t.Context(), earlier)
+	require.NoError(t, err, "the copy has yet to get as far")
+	require.EqualValues(t, 3, ends[0].Uncopied)
+	rewritten, asLong, cut := trailOf(t, "lock", "restore", "hold", "release"), trailOf(t, "lock", "restore"), trailOf(t, "lock")
+	for name, copies := range map[string][]*api.TrailReply{
+		"a new entry is edited": {edited(2), sound}, "the copy's last is": {sound, edited(3)},
+		"both are rewritten": {rewritten, rewritten}, "and no longer than before": {asLong, asLong}, "both are cut short": {cut, cut},
+	} {
+		_, err := auditorOf(t, copies...).VerifyNewAudit(t.Context(), earlier)
+		require.ErrorIs(t, err, client.Damaged, name)
+	}
+}
+
 func TestN16c_ACheckHoldsAfterARepeatAndItsOriginalHaveMovedAgain(t *testing.T) {
 	lock, expiry, repeat := &audit.Event{Action: "lock"}, &audit.Event{Action: "expire"}, &audit.Event{Action: "expire"}
 	repeat.MarkRepeat(2)

@@ -76,19 +76,25 @@ func (e auditRow) String() string {
 
 func (a *app) auditVerifyCommand() *cobra.Command {
 	var since string
+	var onlyNew bool
 	command := &cobra.Command{
 		Use:   "verify",
 		Short: "Check the audit trail for edits and gaps",
 		Long: `Checks every entry's hash at both sites, and that the two copies agree. Exits 1 on an edit or a gap,
 and 5 if the copies differ while a restarted site has yet to catch up with the other.
 Keep what --json prints away from the cluster: with --since, a later check also catches a rewrite at both sites.
-A trail that records a rewrite at one site exits 1, until --since names a check from after that.`,
+A trail that records a rewrite at one site exits 1, until --since names a check from after that.
+With --only-new it reads just the entries since that check, and so misses an edit of an older one.`,
 		Example: `  lockvault audit verify --json > may.json
-  lockvault audit verify --since may.json`,
+  lockvault audit verify --since may.json
+  lockvault audit verify --since may.json --only-new --json > june.json`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if since == "" && command.Flags().Changed("since") {
 				return vault.Errorf(vault.Invalid, "--since needs the name of a file")
+			}
+			if onlyNew && since == "" {
+				return vault.Errorf(vault.Invalid, "--only-new needs --since, which says what is new")
 			}
 			earlier, err := readTrailEnds(since)
 			if err != nil {
@@ -98,7 +104,11 @@ A trail that records a rewrite at one site exits 1, until --since names a check 
 			if err != nil {
 				return err
 			}
-			trails, failure := c.VerifyAudit(command.Context(), earlier)
+			verify, verdict := c.VerifyAudit, "The audit trail is whole."
+			if onlyNew {
+				verify, verdict = c.VerifyNewAudit, "The audit trail is whole since the earlier check."
+			}
+			trails, failure := verify(command.Context(), earlier)
 			if trails == nil {
 				return failure
 			}
@@ -109,13 +119,14 @@ A trail that records a rewrite at one site exits 1, until --since names a check 
 				}
 				human.Table(w, []string{"SITE", "CELL", "ENTRIES", "NOT YET COPIED", "LAST HASH"}, rows)
 				if failure == nil {
-					human.Printf(w, "The audit trail is whole.\n")
+					human.Printf(w, "%s\n", verdict)
 				}
 			})
 			return cmp.Or(failure, err)
 		},
 	}
 	command.Flags().StringVar(&since, "since", "", "also check against the `FILE` that an earlier run printed with --json")
+	command.Flags().BoolVar(&onlyNew, "only-new", false, "with --since: check only the entries that have been added since")
 	return command
 }
 

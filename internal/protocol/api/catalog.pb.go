@@ -610,7 +610,7 @@ type TrailRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The site that wrote it.
 	Origin uint32 `protobuf:"varint,1,opt,name=origin,proto3" json:"origin,omitempty"`
-	// How many entries to skip.
+	// How many entries to skip. Releases up to 0.7.0 skip none in a check.
 	After uint64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
 	// If set, the node checks its own copy up to this entry, and answers only with how far that went, and the hash there.
 	CheckUpTo     uint64 `protobuf:"varint,150,opt,name=check_up_to,json=checkUpTo,proto3" json:"check_up_to,omitempty"`
