@@ -211,8 +211,11 @@ func get(r rsm.Reader, id []byte) *Pack {
 }
 
 // Stored yields the records of the packs that have shards, in the order of their IDs. The caller may keep them.
-func Stored(r rsm.Reader) iter.Seq[*Pack] {
-	return records(r, nil, nil, func(p *Pack) bool { return p.Place == nil })
+func Stored(r rsm.Reader) iter.Seq[*Pack] { return StoredFrom(r, vault.PackID{}) }
+
+// StoredFrom is Stored from an ID on.
+func StoredFrom(r rsm.Reader, first vault.PackID) iter.Seq[*Pack] {
+	return records(r, first[:], nil, func(p *Pack) bool { return p.Place == nil })
 }
 
 // All yields the records of the packs that refs name, in the order of their IDs. The caller may keep them.

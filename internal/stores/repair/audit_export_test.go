@@ -18,3 +18,6 @@ func (s *Service) Urgencies() (gone []int) {
 	}
 	return gone
 }
+
+// Audits returns how often this node has read the whole directory.
+func (s *Service) Audits() uint64 { return s.health.audits.Load() }

@@ -6,6 +6,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"sync"
@@ -46,6 +47,8 @@ type Config struct {
 	Reached func(context.Context, refset.Set) (refset.Set, error)
 	// ProbeTwin fails if no node of the twin cell answers. Without it, the twin is taken to be there.
 	ProbeTwin func(context.Context) error
+	// MaxJobs bounds the repairs of each urgency that are listed at a time. It is 65,536 if it is 0.
+	MaxJobs int
 }
 
 // Service is one node's part in the upkeep of packs.
@@ -55,6 +58,7 @@ type Service struct {
 	packs   *packs.Service
 	store   *shard.Store
 	clients *pace.Meter
+	maxJobs int
 	// life ends at Close.
 	life context.Context
 	stop context.CancelFunc
@@ -75,7 +79,7 @@ func New(config Config) *Service {
 	s := &Service{
 		config: config, self: config.Peers.Self(), packs: config.Packs, store: config.Packs.Disk(), clients: config.Packs.Disk().Clients,
 		rescanWanted: pace.NewBell(), swept: pace.NewBell(), trimmed: pace.NewBell(), lossChanged: pace.NewBell(), thinned: pace.NewBell(),
-		missingChanged: pace.NewBell(), awaited: awaited{slots: refset.Set{}},
+		missingChanged: pace.NewBell(), awaited: awaited{slots: refset.Set{}}, maxJobs: cmp.Or(config.MaxJobs, maxJobs),
 	}
 	s.life, s.stop = context.WithCancel(context.Background())
 	s.dead.load(s.store.FS, s.store.FS.PathJoin(s.store.Dir, "dead-since"), config.Clock)

@@ -48,6 +48,7 @@ type Node struct {
 	FS       vfs.FS
 	Dir      string
 	Capacity int64
+	MaxJobs  int // as in repair.Config
 	Halt     func()
 	// Copying has the node take its cell to be copying from the twin.
 	Copying atomic.Bool
@@ -160,7 +161,10 @@ func (c *Cluster) Start(i int) {
 		Level: func() vault.Level { return n.Peer.Map().Level() },
 	})
 	require.NoError(c, err)
-	upkeep := repair.New(repair.Config{Peers: n.Peer, Server: n, Log: &n.Log, Clock: wall, Logger: logger, Packs: service, Index: &c.Index[n.Peer.Self().Site], Reached: c.reached})
+	upkeep := repair.New(repair.Config{
+		Peers: n.Peer, Server: n, Log: &n.Log, Clock: wall, Logger: logger, Packs: service, Index: &c.Index[n.Peer.Self().Site], Reached: c.reached,
+		MaxJobs: n.MaxJobs,
+	})
 	ctx, cancel := context.WithCancel(c.Context())
 	var running sync.WaitGroup
 	n.Service, n.Repair, n.Halt = service, upkeep, sync.OnceFunc(func() {
