@@ -24,19 +24,22 @@ const (
 	levelPoll = 5 * time.Second
 )
 
-var digestsCall = wire.NewMethod[DigestsRequest, DigestsReply]("rebuild.digests", vault.RoleNode, wire.OnceJoined)
-
 // list is a table that a cell reads of its twin, as items that begin with an ID.
 type list struct {
-	machine  rsm.Machine
-	itemSize int
+	itemSize    int
+	digests     func(rsm.Reader) (tally.Copy, bool)
+	digestsCall wire.Method[DigestsRequest, DigestsReply]
 }
 
 var (
-	summaryList = list{rsm.Catalog, catalog.SummarySize}
-	packList    = list{rsm.Packdir, idSize}
-
-	digestsOf = map[rsm.Machine]func(rsm.Reader) (tally.Copy, bool){rsm.Catalog: catalog.SummaryDigests, rsm.Packdir: packdir.IDDigests}
+	summaryList = list{
+		catalog.SummarySize, catalog.SummaryDigests,
+		wire.NewMethod[DigestsRequest, DigestsReply]("rebuild.summary-digests", vault.RoleNode, wire.OnceJoined),
+	}
+	packList = list{
+		idSize, packdir.IDDigests,
+		wire.NewMethod[DigestsRequest, DigestsReply]("rebuild.pack-digests", vault.RoleNode, wire.OnceJoined),
+	}
 )
 
 // keepTallied, on the leader, has the log sum the records that it had before level 4. Later ones are summed as they change.
@@ -60,12 +63,8 @@ func (s *Service) keepTallied(ctx context.Context, _ uint64) {
 	sum(rsm.Packdir, packdir.Tallied, (&packdir.Command{Tally: true}).Encode())
 }
 
-func serveDigests(_ context.Context, state rsm.Reader, request *DigestsRequest) (*DigestsReply, error) {
-	digests := digestsOf[rsm.Machine(request.Machine)]
-	if digests == nil {
-		return nil, vault.Errorf(vault.Invalid, "machine %d keeps no digests", request.Machine)
-	}
-	own, ok := digests(state)
+func (l list) serveDigests(_ context.Context, state rsm.Reader, request *DigestsRequest) (*DigestsReply, error) {
+	own, ok := l.digests(state)
 	if !ok {
 		return new(DigestsReply), nil
 	}
@@ -77,12 +76,12 @@ func (s *Service) spansToRead(ctx context.Context, l list) (spans []tally.Span, 
 	everything := []tally.Span{{}}
 	state, release := s.Log.Snapshot()
 	defer release()
-	own, ok := digestsOf[l.machine](state)
+	own, ok := l.digests(state)
 	if !ok { // so the twin may be of a release that has none
 		return everything, nil
 	}
-	for request := (&DigestsRequest{Machine: uint32(l.machine)}); ; {
-		reply, err := call(ctx, digestsCall, s.twin(), request)
+	for request := new(DigestsRequest); ; {
+		reply, err := call(ctx, l.digestsCall, s.twin(), request)
 		if err != nil || !reply.Tallied {
 			return everything, err
 		}

@@ -474,10 +474,8 @@ func (x *Page) GetBefore() []byte {
 
 // DigestsRequest asks for the digests of a list, from a range of IDs on. Level 4.
 type DigestsRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// An rsm.Machine.
-	Machine       uint32 `protobuf:"varint,1,opt,name=machine,proto3" json:"machine,omitempty"`
-	First         uint64 `protobuf:"fixed64,2,opt,name=first,proto3" json:"first,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         uint64                 `protobuf:"fixed64,1,opt,name=first,proto3" json:"first,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -510,13 +508,6 @@ func (x *DigestsRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use DigestsRequest.ProtoReflect.Descriptor instead.
 func (*DigestsRequest) Descriptor() ([]byte, []int) {
 	return file_internal_node_rebuild_rebuild_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *DigestsRequest) GetMachine() uint32 {
-	if x != nil {
-		return x.Machine
-	}
-	return 0
 }
 
 func (x *DigestsRequest) GetFirst() uint64 {
@@ -1129,10 +1120,9 @@ const file_internal_node_rebuild_rebuild_proto_rawDesc = "" +
 	"\x03run\x18\xe6\x01 \x01(\x04R\x03runJ\x06\b\xd2\x01\x10\xd3\x01\"5\n" +
 	"\x04Page\x12\x14\n" +
 	"\x05items\x18\x01 \x01(\fR\x05items\x12\x17\n" +
-	"\x06before\x18\xe0\x12 \x01(\fR\x06before\"@\n" +
-	"\x0eDigestsRequest\x12\x18\n" +
-	"\amachine\x18\x01 \x01(\rR\amachine\x12\x14\n" +
-	"\x05first\x18\x02 \x01(\x06R\x05first\"<\n" +
+	"\x06before\x18\xe0\x12 \x01(\fR\x06before\"&\n" +
+	"\x0eDigestsRequest\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x06R\x05first\"<\n" +
 	"\fDigestsReply\x12\x18\n" +
 	"\atallied\x18\x01 \x01(\bR\atallied\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\fR\x04rows\"5\n" +

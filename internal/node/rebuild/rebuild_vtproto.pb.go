@@ -190,7 +190,6 @@ func (m *DigestsRequest) CloneVT() *DigestsRequest {
 		return (*DigestsRequest)(nil)
 	}
 	r := new(DigestsRequest)
-	r.Machine = m.Machine
 	r.First = m.First
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -907,12 +906,7 @@ func (m *DigestsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.First))
 		i--
-		dAtA[i] = 0x11
-	}
-	if m.Machine != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Machine))
-		i--
-		dAtA[i] = 0x8
+		dAtA[i] = 0x9
 	}
 	return len(dAtA) - i, nil
 }
@@ -1606,9 +1600,6 @@ func (m *DigestsRequest) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.Machine != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Machine))
-	}
 	if m.First != 0 {
 		n += 9
 	}
@@ -2863,25 +2854,6 @@ func (m *DigestsRequest) UnmarshalVT(dAtA []byte) error {
 		}
 		switch fieldNum {
 		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Machine", wireType)
-			}
-			m.Machine = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Machine |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 2:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field First", wireType)
 			}
@@ -5023,25 +4995,6 @@ func (m *DigestsRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 		}
 		switch fieldNum {
 		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Machine", wireType)
-			}
-			m.Machine = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Machine |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 2:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field First", wireType)
 			}

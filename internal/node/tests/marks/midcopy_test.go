@@ -79,7 +79,7 @@ func TestR16_ASiteThatLacksNothingServesThoughItsTwinDiesInMidCopy(t *testing.T)
 		id := s.Save("east", "records")
 		require.NoError(t, protections["lock"](s, id))
 		s.Halt(s.Machines)
-		dieInMidCopy(s, s.Site(1), ".summaries")
+		dieInMidCopy(s, s.Site(1), ".summary-digests")
 		require.NoError(t, s.ReadAt("east", id))
 	})
 }
@@ -97,7 +97,7 @@ func TestR16_ASiteThatHasCopiedAllRecordsServesThoughItsTwinDiesBeforeThePacks(t
 					s.Halt(east)
 				}
 				putBack(east)
-				reached := losing(s, 0, "rebuild.packs")
+				reached := losing(s, 0, "rebuild.pack-digests")
 				s.Boot(east)
 				s.Await("east has copied the records", reached)
 				s.Halt(s.Machines)
