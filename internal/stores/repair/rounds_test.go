@@ -67,7 +67,7 @@ type armDisk struct {
 }
 
 type armCounts struct {
-	sync.Mutex
+	mu              sync.Mutex
 	requests, seeks int
 }
 
@@ -86,8 +86,8 @@ func (d *armDisk) Open(name string, options ...vfs.OpenOption) (vfs.File, error)
 func (f armFile) Prefetch(offset, length int64) error {
 	const passedOver = 1 << 20 // in less time than a turn of the disk takes
 	d := f.disk
-	d.armCounts.Lock()
-	defer d.armCounts.Unlock()
+	d.mu.Lock()
+	defer d.mu.Unlock()
 	if d.requests++; f.name != d.name || offset < d.end || offset > d.end+passedOver {
 		d.seeks++
 	}

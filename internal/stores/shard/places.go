@@ -181,13 +181,10 @@ func (t *txn) segment(number uint64) (seg segment, ok bool) {
 	return segment{number: number}, false
 }
 
-// shardsFrom is shards from a pack on.
+// shardsFrom yields them from a pack on, in the order of their packs.
 func (t *txn) shardsFrom(first vault.PackID) iter.Seq2[Key, place] {
 	return t.shardsBetween(append([]byte(byKey), first[:]...), rsm.PrefixEnd([]byte(byKey)))
 }
-
-// shards yields all of them, in the order of their packs.
-func (t *txn) shards() iter.Seq2[Key, place] { return t.shardsFrom(vault.PackID{}) }
 
 // shardsIn yields those of the segments from one number and before another, by segment.
 func (t *txn) shardsIn(from, to uint64) iter.Seq2[Key, place] {
