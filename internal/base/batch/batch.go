@@ -24,6 +24,9 @@ type Limits struct {
 	// Gap is the least time between the starts of two batches in a crowd, which would otherwise crumble into many small
 	// ones. It holds up no batch that is full. There is a crowd if crowdSize requests have met others within crowdSpan.
 	Gap time.Duration
+	// Linger is the least time between the starts of two batches that run at once, crowd or not. Requests that one event
+	// has woken then share two batches, where each might have started its own.
+	Linger time.Duration
 }
 
 const (
@@ -151,6 +154,10 @@ func (b *Batcher[In, Out]) start() {
 		}
 		now := time.Now()
 		if left := b.limits.Gap - now.Sub(b.lastStart); left > 0 && !full && now.Before(b.crowdedUntil) {
+			b.startAfter(left)
+			return
+		}
+		if left := b.limits.Linger - now.Sub(b.lastStart); left > 0 && !full && b.running > 0 {
 			b.startAfter(left)
 			return
 		}

@@ -108,3 +108,25 @@ func TestABatchWhoseGoroutineEndsStillAnswers(t *testing.T) {
 		}
 	})
 }
+
+func TestRequestsThatComeJustAfterAnotherLingerTogether(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const linger = time.Millisecond
+		began := time.Now()
+		b := batch.New(batch.Limits{InFlight: 8, BatchWeight: 8, QueueWeight: 100, Linger: linger}, func(ins []int) ([]time.Duration, error) {
+			started := slices.Repeat([]time.Duration{time.Since(began)}, len(ins))
+			time.Sleep(time.Second)
+			return started, nil
+		})
+		var tickets []batch.Ticket[int, time.Duration]
+		for i := range 3 {
+			tickets = append(tickets, b.Add(i, 1))
+			synctest.Wait()
+		}
+		for i, want := range []time.Duration{0, linger, linger} {
+			started, err := tickets[i].Wait(t.Context())
+			require.NoError(t, err)
+			require.Equal(t, want, started)
+		}
+	})
+}

@@ -25,7 +25,7 @@ const (
 
 var (
 	refreshLimits = batch.Limits{InFlight: 1, BatchWeight: 1 << 20, QueueWeight: 1 << 20}
-	probeLimits   = batch.Limits{InFlight: 4, BatchWeight: 1 << 20, QueueWeight: 1 << 20, Gap: 25 * time.Millisecond}
+	probeLimits   = batch.Limits{InFlight: 4, BatchWeight: 1 << 20, QueueWeight: 1 << 20, Gap: 25 * time.Millisecond, Linger: waveLinger}
 )
 
 func (s *Service) serveClock(context.Context, *vault.Identity, *api.Empty) (*ClockReply, error) {

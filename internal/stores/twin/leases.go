@@ -119,7 +119,7 @@ func (s *Service) serveLease(ctx context.Context, _ *vault.Identity, request *ap
 	return &Applied{Index: s.config.Log.Applied()}, nil
 }
 
-var drainLimits = batch.Limits{InFlight: 64, BatchWeight: 4096, QueueWeight: 1 << 20, Gap: 25 * time.Millisecond}
+var drainLimits = batch.Limits{InFlight: 64, BatchWeight: 4096, QueueWeight: 1 << 20, Gap: 25 * time.Millisecond, Linger: waveLinger}
 
 // drain returns once no restore of a removed backup can still succeed at this site.
 func (s *Service) drain(ctx context.Context, id vault.BackupID) error {

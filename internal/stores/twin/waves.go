@@ -15,10 +15,13 @@ import (
 // An erasure takes a dozen steps, and each step is shared by all that reach it together. So a crowd of changes sets
 // out in waves, and each call to the twin answers a whole wave at once, which keeps it together. A lone change waits for nobody.
 
+// waveLinger is about the time in which all of a wave reach their next step.
+const waveLinger = 10 * time.Millisecond
+
 var (
 	waveLimits = batch.Limits{InFlight: 1, BatchWeight: 512, QueueWeight: 1 << 20, Gap: 150 * time.Millisecond}
 	// A call may wait for a restore's lease, so many run at once.
-	waveCallLimits = batch.Limits{InFlight: 1024, BatchWeight: 512, QueueWeight: 1 << 20, Gap: 25 * time.Millisecond}
+	waveCallLimits = batch.Limits{InFlight: 1024, BatchWeight: 512, QueueWeight: 1 << 20, Gap: 25 * time.Millisecond, Linger: waveLinger}
 )
 
 func newWaves() *batch.Batcher[struct{}, struct{}] {
