@@ -23,6 +23,8 @@ type RetryPolicy struct {
 	// WhileSilent applies if nodes take connections and say nothing. Under a flood of clients
 	// they may only be behind with their handshakes.
 	WhileSilent time.Duration
+	// WhileElecting applies for as long as nodes say that their cell is choosing a leader.
+	WhileElecting time.Duration
 	// WhileOffline applies if no node of either site takes or refuses a connection, as while a laptop changes networks.
 	// Patience starts again once one does. It is for work that has something to lose.
 	WhileOffline time.Duration

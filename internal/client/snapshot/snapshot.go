@@ -33,7 +33,7 @@ const (
 )
 
 // Reading is how long the reading of an open backup waits for the cluster.
-var Reading = remote.RetryPolicy{Patience: patience, NoEffect: true, WhileOffline: remote.MostPatience}
+var Reading = remote.RetryPolicy{Patience: patience, NoEffect: true, WhileElecting: remote.MostPatience, WhileOffline: remote.MostPatience}
 
 // Config is what reading a backup needs.
 type Config struct {
@@ -95,7 +95,12 @@ func Open(ctx context.Context, config Config, id vault.BackupID) (*Snapshot, err
 	s.parked = config.WasParked
 	var reply *api.OpenReply
 	var opened vault.Site
-	err := route.With(remote.RetryPolicy{Patience: remote.Patience, OnceReached: patience, NoEffect: true}).Do(ctx, func(site vault.Site, node wire.Caller) (err error) {
+	opening := remote.RetryPolicy{Patience: remote.Patience, OnceReached: patience, WhileElecting: remote.OverloadPatience, NoEffect: true}
+	reading := Reading
+	if config.Serving { // whoever is served is waiting, and can ask again
+		opening.WhileElecting, reading.WhileElecting, reading.WhileOffline = 0, 0, 0
+	}
+	err := route.With(opening).Do(ctx, func(site vault.Site, node wire.Caller) (err error) {
 		opened = site
 		reply, err = s.open(ctx, site, node)
 		return err
@@ -112,10 +117,6 @@ func Open(ctx context.Context, config Config, id vault.BackupID) (*Snapshot, err
 	}
 	if s.parked = s.Backup.Parked; s.Backup.Unconfirmed {
 		route = route.At(opened)
-	}
-	reading := Reading
-	if config.Serving { // whoever is served is waiting, and can ask again
-		reading.WhileOffline = 0
 	}
 	s.chunks.Route, s.chunks.Enter = route.With(reading), s.enter
 	s.chunks.Throttle = fetch.NewThrottle(config.BytesPerSecond)

@@ -1,0 +1,28 @@
+package gateway
+
+import (
+	"context"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+)
+
+// restoreServer is the Registrar of the steps of a restore. It marks the failures that an election explains, which are worth waiting out.
+type restoreServer struct{ *Gateway }
+
+func (s restoreServer) Register(route wire.Route) {
+	serve := route.Serve
+	route.Serve = func(ctx context.Context, from *vault.Identity, request wire.Message) (wire.Message, error) {
+		leaderBefore, termBefore := s.Log.Leader()
+		reply, err := serve(ctx, from, request)
+		if !vault.Transient(err) || api.IsElecting(err) || s.CutOff() {
+			return reply, err
+		}
+		if leader, term := s.Log.Leader(); leader == 0 || leader != leaderBefore || term != termBefore {
+			err = api.Electing(err)
+		}
+		return reply, err
+	}
+	s.Server.Register(route)
+}
