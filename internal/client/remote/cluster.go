@@ -33,6 +33,7 @@ type Cluster struct {
 	closed      atomic.Bool
 	vouched     atomic.Bool               // since the last CatchUp, a node has said that the map will do
 	served      atomic.Pointer[site.Node] // the last that a route found to work
+	choice      atomic.Pointer[choice]
 	health      site.Health
 	unreached   sync.Map // of storingCell: those whose last dial for a direct call failed
 	askedOfTwin sync.Map // by cellAt: when the last hearOfTwin that has ended began

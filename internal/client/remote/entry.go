@@ -19,7 +19,7 @@ import (
 // A source begins with entryNodes of them to choose from, and then follows their load. A crowded one doubles its
 // choice. It drops one once all have had room for roomySpan, which spans a weekly peak.
 const (
-	entryNodes = 4
+	entryNodes = api.EntryNodes
 	roomySpan  = 8 * 24 * time.Hour
 )
 

@@ -2,6 +2,7 @@ package commit
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -39,6 +40,8 @@ type waiter struct {
 	member *member
 	done   chan struct{}
 	joined time.Time
+	// hasLeft reports whether its caller has gone without waiting for done.
+	hasLeft func() bool
 }
 
 func newQueue(c *Committer, commit func(context.Context, []*member, func())) *queue {
@@ -49,7 +52,7 @@ func newQueue(c *Committer, commit func(context.Context, []*member, func())) *qu
 
 // join returns once the member's group is through. After an error the group may still be using the member.
 func (q *queue) join(ctx context.Context, m *member, weight int) error {
-	w := waiter{m, make(chan struct{}), time.Now()}
+	w := waiter{m, make(chan struct{}), time.Now(), func() bool { return ctx.Err() != nil && !WasCutOff(ctx) }}
 	q.arrivals.add(m.Source, w.joined)
 	if err := q.batches.Add(w, weight).Refusal(); err != nil {
 		q.arrivals.leave(1)
@@ -74,6 +77,11 @@ func (q *queue) join(ctx context.Context, m *member, weight int) error {
 func (q *queue) run(waiters []waiter) ([]struct{}, error) {
 	left := time.Now()
 	q.arrivals.leave(len(waiters))
+	results := make([]struct{}, len(waiters))
+	// Their clients have most likely saved through another node meanwhile.
+	if waiters = slices.DeleteFunc(slices.Clone(waiters), func(w waiter) bool { return w.hasLeft() }); len(waiters) == 0 {
+		return results, nil
+	}
 	members := make([]*member, len(waiters))
 	var queued time.Duration
 	for i, w := range waiters {
@@ -93,7 +101,7 @@ func (q *queue) run(waiters []waiter) ([]struct{}, error) {
 	}()
 	pace.Await(context.Background(), prepared, longestPreparation)
 	q.gather(ctx, left)
-	return make([]struct{}, len(waiters)), nil
+	return results, nil
 }
 
 // gather holds the next group back, since a group costs much the same whatever its size. If the log is slow, that is

@@ -171,6 +171,59 @@ func (x *Sightings) GetSightings() []*Sighting {
 	return nil
 }
 
+// TurnRequest asks the cell's leader to let an upload send. A node of 0.7.0 names no upload.
+type TurnRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Source        string                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	Upload        []byte                 `protobuf:"bytes,2620,opt,name=upload,proto3" json:"upload,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TurnRequest) Reset() {
+	*x = TurnRequest{}
+	mi := &file_internal_node_gateway_gateway_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TurnRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TurnRequest) ProtoMessage() {}
+
+func (x *TurnRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_node_gateway_gateway_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TurnRequest.ProtoReflect.Descriptor instead.
+func (*TurnRequest) Descriptor() ([]byte, []int) {
+	return file_internal_node_gateway_gateway_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *TurnRequest) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *TurnRequest) GetUpload() []byte {
+	if x != nil {
+		return x.Upload
+	}
+	return nil
+}
+
 var File_internal_node_gateway_gateway_proto protoreflect.FileDescriptor
 
 const file_internal_node_gateway_gateway_proto_rawDesc = "" +
@@ -183,7 +236,10 @@ const file_internal_node_gateway_gateway_proto_rawDesc = "" +
 	"\x03ago\x18\x02 \x01(\x03R\x03ago\x12\x16\n" +
 	"\x06asleep\x18\x03 \x01(\bR\x06asleep\"F\n" +
 	"\tSightings\x129\n" +
-	"\tsightings\x18\x01 \x03(\v2\x1b.lockvault.gateway.SightingR\tsightingsB6Z4github.com/lockvault/lockvault/internal/node/gatewayb\x06proto3"
+	"\tsightings\x18\x01 \x03(\v2\x1b.lockvault.gateway.SightingR\tsightings\">\n" +
+	"\vTurnRequest\x12\x16\n" +
+	"\x06source\x18\x01 \x01(\tR\x06source\x12\x17\n" +
+	"\x06upload\x18\xbc\x14 \x01(\fR\x06uploadB6Z4github.com/lockvault/lockvault/internal/node/gatewayb\x06proto3"
 
 var (
 	file_internal_node_gateway_gateway_proto_rawDescOnce sync.Once
@@ -197,11 +253,12 @@ func file_internal_node_gateway_gateway_proto_rawDescGZIP() []byte {
 	return file_internal_node_gateway_gateway_proto_rawDescData
 }
 
-var file_internal_node_gateway_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_node_gateway_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_node_gateway_gateway_proto_goTypes = []any{
 	(*SightingsRequest)(nil), // 0: lockvault.gateway.SightingsRequest
 	(*Sighting)(nil),         // 1: lockvault.gateway.Sighting
 	(*Sightings)(nil),        // 2: lockvault.gateway.Sightings
+	(*TurnRequest)(nil),      // 3: lockvault.gateway.TurnRequest
 }
 var file_internal_node_gateway_gateway_proto_depIdxs = []int32{
 	1, // 0: lockvault.gateway.Sightings.sightings:type_name -> lockvault.gateway.Sighting
@@ -223,7 +280,7 @@ func file_internal_node_gateway_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_node_gateway_gateway_proto_rawDesc), len(file_internal_node_gateway_gateway_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

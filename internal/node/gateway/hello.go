@@ -12,17 +12,18 @@ import (
 
 // A backup with few changes makes two calls, Hello and Save. Neither depends on what the node remembers of the other.
 
-// In a flood every small backup is slow, and a stand-in for each would make it slower still.
-const standInsPerSecond, standInsAtOnce = 30, 100
-
 // hello logs nothing, and may answer from a replica that lags: the group checks the parent again.
 func (g *Gateway) hello(ctx context.Context, from *vault.Identity, request *api.BeginRequest) (*api.BeginReply, error) {
 	id, alone, err := g.Twin.Admit(ctx, from, request)
 	if err != nil {
 		return nil, err
 	}
-	g.Committer.Expect(request.Source, alone)
-	reply := &api.BeginReply{Upload: id[:], MapVersion: g.MapVersion(), MayStandIn: g.standIns.Allow(), Load: g.entryLoad.count()}
+	reply := &api.BeginReply{
+		Upload: id[:], MapVersion: g.MapVersion(), MayStandIn: g.door.MayStandIn(), Load: g.entryLoad.count(), Promises: g.cellmates.Promises(0),
+	}
+	if reply.Promises.Quicker == nil { // or no group here should wait for it
+		g.Committer.Expect(request.Source, alone)
+	}
 	g.Log.View(func(state rsm.Reader) {
 		reply.CutOff, reply.Ticket = catalog.LastCutOff(state), g.Twin.TicketFor(state, id[:])
 	})

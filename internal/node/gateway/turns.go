@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/pace"
@@ -12,44 +13,42 @@ import (
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
-	"github.com/lockvault/lockvault/internal/stores/twin"
 )
 
-// Once a large backup has begun, its data stands in every queue that other sources' calls pass through. So a source
-// that starts many at once takes turns before they begin, and only with itself. See journal/sources-take-turns.md.
+// A node's door cannot hold back a source that sends through all nodes of the cell at once. So a source's
+// uploads take turns, and only with each other. See journal/sources-take-turns.md.
 //
-// Each Begin asks the cell's leader for a turn, which lasts until the upload ends. A source gets as many fresh turns as
-// its allowance, which is one at least, and a few times as many in all. While it asks for more, the leader times a call
-// to each node of the cell. The allowance doubles as long as all answer promptly, and halves when one does not.
+// An upload's first Query, which comes before its data, asks the cell's leader for a turn. That lasts until the upload ends.
+// A source gets as many fresh turns as its allowance, which is one at least, and a few times as many in all. While it asks
+// for more, the leader asks each node for its promise. The allowance doubles as long as all answer promptly and keep no
+// small backup waiting, and halves otherwise.
 //
-// For example, a hundred backups of one source all begin within a few seconds on nodes with time to spare. If one keeps
-// the nodes busy, they begin one at a time at each site, and another source waits behind those only.
+// For example, a hundred backups of one source all send within a few seconds on nodes with time to spare. If one keeps
+// the nodes busy, they send one at a time at each site, and another source waits behind those only.
 //
-// Turns only steer. A backup whose wait fails, or lasts longestTurnWait, begins anyway.
+// Turns only steer. A backup whose wait fails, or lasts longestTurnWait, goes on anyway.
 
 const (
 	// A turn is fresh for freshTurn. An upload that lasts longer may only be slow, so the next need not wait for it.
 	freshTurn, turnsPerFresh = time.Second, 4
 	// turnLife keeps backups that run for hours from holding up their source's others.
 	turnLife = 10 * time.Second
-	// openingPatience is how long a turn is kept for an upload that the log has not heard of.
-	openingPatience = 2 * time.Second
 	// A node that takes promptAnswer to answer a cellmate has no time to spare.
 	promptAnswer = 10 * time.Millisecond
-	// growthGap lets the load of new backups show before the allowance doubles again.
+	// growthGap lets the load of new backups show before the allowance doubles again. No small backup should wait so long.
 	growthGap = 250 * time.Millisecond
 	// turnGap is how often the first of a line looks whether its turn has come.
 	turnGap         = 25 * time.Millisecond
 	longestTurnWait = time.Minute
 )
 
-var turnCall = wire.NewMethod[api.BeginRequest, api.Empty]("gateway.turn", vault.RoleNode, wire.Ordinary)
+var turnCall = wire.NewMethod[TurnRequest, api.Empty]("gateway.turn", vault.RoleNode, wire.Ordinary)
 
 // turns is the leader's record of them.
 type turns struct {
-	lines pace.Turns // by source. Only the first of a line uses that source's share.
+	lines pace.Turns // by source. Only the first of a line steers that source's share.
 
-	mu     sync.Mutex // guards the rest, and each share's used
+	mu     sync.Mutex // guards the rest, and each share's given and used
 	shares map[string]*share
 	swept  time.Time
 }
@@ -67,13 +66,13 @@ func (g *Gateway) serveTurns() {
 	turnCall.Handle(g.Server, g.serveTurn)
 }
 
-// awaitTurn comes before a Begin is logged, so an upload that waits holds nothing up.
-// An S3 endpoint takes no turns: it speaks for many writers, and bounds its own uploads.
-func (g *Gateway) awaitTurn(ctx context.Context, from *vault.Identity, request *api.BeginRequest) {
+// awaitTurn passes an S3 endpoint's uploads: it speaks for many writers, and bounds its own.
+func (g *Gateway) awaitTurn(ctx context.Context, u *upload) {
 	leader, _ := g.Log.Leader()
-	if leader == 0 || !from.Owns(request.Source) || api.IsBucket(request.Source) {
+	if u.hadTurn.Load() || leader == 0 || api.IsBucket(u.Source) || u.Replaces != nil || g.Peers.Map().Level() < vault.LineLevel {
 		return
 	}
+	defer u.hadTurn.Store(true)
 	ctx, cancel := context.WithTimeout(ctx, longestTurnWait)
 	defer cancel()
 	go func() { // a leader that hangs must not hold the backup up beyond the election
@@ -82,22 +81,26 @@ func (g *Gateway) awaitTurn(ctx context.Context, from *vault.Identity, request *
 		}
 		cancel()
 	}()
-	named := &api.BeginRequest{Source: request.Source, Nonce: request.Nonce, AskedAt: request.AskedAt}
-	_, _ = turnCall.Call(ctx, g.Peers.Node(leader), named)
+	_, _ = turnCall.Call(ctx, g.Peers.Node(leader), &TurnRequest{Source: u.Source, Upload: u.id[:]})
 }
 
-func (g *Gateway) serveTurn(ctx context.Context, _ *vault.Identity, request *api.BeginRequest) (*api.Empty, error) {
+func (g *Gateway) serveTurn(ctx context.Context, _ *vault.Identity, request *TurnRequest) (*api.Empty, error) {
+	id, err := vault.ID16[vault.BackupID](request.Upload)
+	if err != nil {
+		return nil, err
+	}
+	s, hasTurn := g.turns.shareOf(request.Source, id)
+	if hasTurn { // it has asked through another node
+		return new(api.Empty), nil
+	}
 	leave, err := g.turns.lines.Enter(ctx, request.Source)
 	if err != nil {
 		return nil, err
 	}
 	defer leave()
-	id, s := g.Twin.UploadID(request), g.turns.shareOf(request.Source)
-	delete(s.given, id) // a repeat keeps its turn
 	for s.moved = time.Now(); ; {
-		g.Log.View(s.endTurns)
-		if s.hasRoom() {
-			s.given[id] = time.Now()
+		var taken bool
+		if g.Log.View(func(state rsm.Reader) { taken = g.turns.take(s, id, state) }); taken {
 			return new(api.Empty), nil
 		}
 		s.steer(g.cellIsPrompt(ctx))
@@ -107,8 +110,8 @@ func (g *Gateway) serveTurn(ctx context.Context, _ *vault.Identity, request *api
 	}
 }
 
-// shareOf also forgets the sources whose turns have all ended.
-func (t *turns) shareOf(source string) *share {
+// shareOf also forgets the sources that have not asked for long.
+func (t *turns) shareOf(source string, id vault.BackupID) (_ *share, hasTurn bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if time.Since(t.swept) > turnLife {
@@ -118,27 +121,35 @@ func (t *turns) shareOf(source string) *share {
 	if t.shares[source] == nil {
 		t.shares[source] = &share{given: map[vault.BackupID]time.Time{}, allowance: 1}
 	}
-	t.shares[source].used = time.Now()
-	return t.shares[source]
+	s := t.shares[source]
+	s.used = time.Now()
+	_, hasTurn = s.given[id]
+	return s, hasTurn
 }
 
-func (s *share) endTurns(state rsm.Reader) {
-	maps.DeleteFunc(s.given, func(id vault.BackupID, given time.Time) bool {
-		if catalog.GetUpload(state, id) != nil {
-			return time.Since(given) > turnLife
-		}
-		return catalog.Known(state, id) || time.Since(given) > openingPatience
-	})
-}
-
-func (s *share) hasRoom() bool {
-	fresh := 0
+// take gives an upload a turn, if there is room or it has one.
+func (t *turns) take(s *share, id vault.BackupID, state rsm.Reader) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	s.used = time.Now()
+	if _, has := s.given[id]; has {
+		return true
+	}
+	maps.DeleteFunc(s.given, func(id vault.BackupID, _ time.Time) bool { return catalog.GetUpload(state, id) == nil })
+	fresh, all := 0, 0
 	for _, given := range s.given {
 		if time.Since(given) < freshTurn {
 			fresh++
 		}
+		if time.Since(given) < turnLife {
+			all++
+		}
 	}
-	return fresh < s.allowance && len(s.given) < turnsPerFresh*s.allowance
+	if fresh >= s.allowance || all >= turnsPerFresh*s.allowance {
+		return false
+	}
+	s.given[id] = time.Now()
+	return true
 }
 
 // steer is for a source that has used its allowance up.
@@ -156,11 +167,16 @@ func (g *Gateway) cellIsPrompt(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, promptAnswer)
 	defer cancel()
 	var all sync.WaitGroup
+	var waiting atomic.Bool
 	for _, member := range g.Peers.Members() {
 		if node := g.Peers.Node(member.NodeID()); !wire.Down(node) && !wire.Slow(node) {
-			all.Go(func() { _, _ = twin.Hail.Call(ctx, node, new(api.Empty)) })
+			all.Go(func() {
+				if told, _ := api.AskPromise.Call(ctx, node, new(api.PromiseRequest)); time.Duration(told.GetOwn().GetStoring()) > growthGap {
+					waiting.Store(true)
+				}
+			})
 		}
 	}
 	all.Wait()
-	return time.Since(began) < promptAnswer
+	return time.Since(began) < promptAnswer && !waiting.Load()
 }

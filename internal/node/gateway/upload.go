@@ -49,7 +49,7 @@ func (g *Gateway) begin(ctx context.Context, from *vault.Identity, request *api.
 	if err := g.admitEntry(from, request); err != nil {
 		return nil, err
 	}
-	g.awaitTurn(ctx, from, request)
+	g.cellmates.Promises(0) // so that they have answered by the end
 	// The parent's key is fetched while the log is written.
 	var parent *catalog.Backup
 	var parentKey keys.Reading
@@ -68,6 +68,7 @@ func (g *Gateway) begin(ctx context.Context, from *vault.Identity, request *api.
 		Upload:     record.Id,
 		RenewEvery: min(current.Settings.UploadTimeout/renewsPerTimeout, int64(longestRenewal)),
 		MapVersion: g.MapVersion(),
+		Promises:   g.cellmates.Promises(0),
 	}
 	g.Log.View(func(state rsm.Reader) { reply.Ticket = g.Twin.TicketFor(state, record.Id) })
 	g.Log.View(func(state rsm.Reader) { reply.CutOff = catalog.LastCutOff(state) })

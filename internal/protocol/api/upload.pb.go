@@ -237,7 +237,8 @@ type BeginReply struct {
 	// From Hello: if the try is slow, it may open an upload beside it, so that a closing waits. In a flood few may.
 	MayStandIn bool `protobuf:"varint,180,opt,name=may_stand_in,json=mayStandIn,proto3" json:"may_stand_in,omitempty"`
 	// Only in answer to Hello.
-	Load EntryLoad `protobuf:"varint,400,opt,name=load,proto3,enum=lockvault.api.EntryLoad" json:"load,omitempty"`
+	Load     EntryLoad `protobuf:"varint,400,opt,name=load,proto3,enum=lockvault.api.EntryLoad" json:"load,omitempty"`
+	Promises *Promises `protobuf:"bytes,2620,opt,name=promises,proto3" json:"promises,omitempty"`
 	// Level 3: the mounts that the last backup of the outline's series knew of. Absent if there is no such backup, or if it is the parent.
 	SeriesMounts  *Coverage `protobuf:"bytes,820,opt,name=series_mounts,json=seriesMounts,proto3" json:"series_mounts,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -356,6 +357,13 @@ func (x *BeginReply) GetLoad() EntryLoad {
 		return x.Load
 	}
 	return EntryLoad_ENTRY_FAIR
+}
+
+func (x *BeginReply) GetPromises() *Promises {
+	if x != nil {
+		return x.Promises
+	}
+	return nil
 }
 
 func (x *BeginReply) GetSeriesMounts() *Coverage {
@@ -1186,7 +1194,7 @@ var File_internal_protocol_api_upload_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_upload_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/protocol/api/upload.proto\x12\rlockvault.api\x1a#internal/protocol/api/archive.proto\x1a\"internal/protocol/api/backup.proto\x1a\"internal/protocol/api/ticket.proto\"\xf5\x02\n" +
+	"\"internal/protocol/api/upload.proto\x12\rlockvault.api\x1a#internal/protocol/api/archive.proto\x1a\"internal/protocol/api/backup.proto\x1a#internal/protocol/api/promise.proto\x1a\"internal/protocol/api/ticket.proto\"\xf5\x02\n" +
 	"\fBeginRequest\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x1b\n" +
 	"\tno_parent\x18\x02 \x01(\bR\bnoParent\x12'\n" +
@@ -1199,7 +1207,7 @@ const file_internal_protocol_api_upload_proto_rawDesc = "" +
 	"\aoutline\x18\xb4\x06 \x01(\v2\x17.lockvault.api.ManifestR\aoutline\x12\x17\n" +
 	"\x06stream\x18\x98\a \x01(\bR\x06stream\x12\x15\n" +
 	"\x05stays\x18\xc0\a \x01(\bR\x05stays\x12\x17\n" +
-	"\x06origin\x18\xc4\x13 \x01(\fR\x06origin\"\x8a\x04\n" +
+	"\x06origin\x18\xc4\x13 \x01(\fR\x06origin\"\xc0\x04\n" +
 	"\n" +
 	"BeginReply\x12\x16\n" +
 	"\x06upload\x18\x01 \x01(\fR\x06upload\x12\x16\n" +
@@ -1219,7 +1227,8 @@ const file_internal_protocol_api_upload_proto_rawDesc = "" +
 	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticket\x12!\n" +
 	"\fmay_stand_in\x18\xb4\x01 \x01(\bR\n" +
 	"mayStandIn\x12-\n" +
-	"\x04load\x18\x90\x03 \x01(\x0e2\x18.lockvault.api.EntryLoadR\x04load\x12=\n" +
+	"\x04load\x18\x90\x03 \x01(\x0e2\x18.lockvault.api.EntryLoadR\x04load\x124\n" +
+	"\bpromises\x18\xbc\x14 \x01(\v2\x17.lockvault.api.PromisesR\bpromises\x12=\n" +
 	"\rseries_mounts\x18\xb4\x06 \x01(\v2\x17.lockvault.api.CoverageR\fseriesMountsJ\x04\b\x06\x10\aJ\x04\b\x10\x10\x11\"8\n" +
 	"\fQueryRequest\x12\x16\n" +
 	"\x06upload\x18\x01 \x01(\fR\x06upload\x12\x10\n" +
@@ -1337,9 +1346,10 @@ var file_internal_protocol_api_upload_proto_goTypes = []any{
 	(*Span)(nil),          // 14: lockvault.api.Span
 	(*Manifest)(nil),      // 15: lockvault.api.Manifest
 	(*Ticket)(nil),        // 16: lockvault.api.Ticket
-	(*Coverage)(nil),      // 17: lockvault.api.Coverage
-	(*Past)(nil),          // 18: lockvault.api.Past
-	(*Backup)(nil),        // 19: lockvault.api.Backup
+	(*Promises)(nil),      // 17: lockvault.api.Promises
+	(*Coverage)(nil),      // 18: lockvault.api.Coverage
+	(*Past)(nil),          // 19: lockvault.api.Past
+	(*Backup)(nil),        // 20: lockvault.api.Backup
 }
 var file_internal_protocol_api_upload_proto_depIdxs = []int32{
 	14, // 0: lockvault.api.BeginRequest.keep:type_name -> lockvault.api.Span
@@ -1348,21 +1358,22 @@ var file_internal_protocol_api_upload_proto_depIdxs = []int32{
 	15, // 3: lockvault.api.BeginReply.parent_manifest:type_name -> lockvault.api.Manifest
 	16, // 4: lockvault.api.BeginReply.ticket:type_name -> lockvault.api.Ticket
 	0,  // 5: lockvault.api.BeginReply.load:type_name -> lockvault.api.EntryLoad
-	17, // 6: lockvault.api.BeginReply.series_mounts:type_name -> lockvault.api.Coverage
-	15, // 7: lockvault.api.CommitRequest.manifest:type_name -> lockvault.api.Manifest
-	18, // 8: lockvault.api.CommitRequest.past:type_name -> lockvault.api.Past
-	16, // 9: lockvault.api.CommitRequest.ticket:type_name -> lockvault.api.Ticket
-	19, // 10: lockvault.api.CommitReply.backup:type_name -> lockvault.api.Backup
-	1,  // 11: lockvault.api.SaveRequest.begin:type_name -> lockvault.api.BeginRequest
-	5,  // 12: lockvault.api.SaveRequest.chunks:type_name -> lockvault.api.PutRequest
-	15, // 13: lockvault.api.SaveRequest.manifest:type_name -> lockvault.api.Manifest
-	16, // 14: lockvault.api.SaveRequest.ticket:type_name -> lockvault.api.Ticket
-	1,  // 15: lockvault.api.AbortRequest.unanswered:type_name -> lockvault.api.BeginRequest
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	17, // 6: lockvault.api.BeginReply.promises:type_name -> lockvault.api.Promises
+	18, // 7: lockvault.api.BeginReply.series_mounts:type_name -> lockvault.api.Coverage
+	15, // 8: lockvault.api.CommitRequest.manifest:type_name -> lockvault.api.Manifest
+	19, // 9: lockvault.api.CommitRequest.past:type_name -> lockvault.api.Past
+	16, // 10: lockvault.api.CommitRequest.ticket:type_name -> lockvault.api.Ticket
+	20, // 11: lockvault.api.CommitReply.backup:type_name -> lockvault.api.Backup
+	1,  // 12: lockvault.api.SaveRequest.begin:type_name -> lockvault.api.BeginRequest
+	5,  // 13: lockvault.api.SaveRequest.chunks:type_name -> lockvault.api.PutRequest
+	15, // 14: lockvault.api.SaveRequest.manifest:type_name -> lockvault.api.Manifest
+	16, // 15: lockvault.api.SaveRequest.ticket:type_name -> lockvault.api.Ticket
+	1,  // 16: lockvault.api.AbortRequest.unanswered:type_name -> lockvault.api.BeginRequest
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_api_upload_proto_init() }
@@ -1372,6 +1383,7 @@ func file_internal_protocol_api_upload_proto_init() {
 	}
 	file_internal_protocol_api_archive_proto_init()
 	file_internal_protocol_api_backup_proto_init()
+	file_internal_protocol_api_promise_proto_init()
 	file_internal_protocol_api_ticket_proto_init()
 	file_internal_protocol_api_upload_proto_msgTypes[4].OneofWrappers = []any{}
 	file_internal_protocol_api_upload_proto_msgTypes[9].OneofWrappers = []any{}

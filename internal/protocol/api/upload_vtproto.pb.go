@@ -65,6 +65,7 @@ func (m *BeginReply) CloneVT() *BeginReply {
 	r.Ticket = m.Ticket.CloneVT()
 	r.MayStandIn = m.MayStandIn
 	r.Load = m.Load
+	r.Promises = m.Promises.CloneVT()
 	r.SeriesMounts = m.SeriesMounts.CloneVT()
 	if rhs := m.Upload; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -659,6 +660,20 @@ func (m *BeginReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Promises != nil {
+		size, err := m.Promises.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa3
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.SeriesMounts != nil {
 		size, err := m.SeriesMounts.MarshalToSizedBufferVT(dAtA[:i])
@@ -1670,6 +1685,10 @@ func (m *BeginReply) SizeVT() (n int) {
 	if m.SeriesMounts != nil {
 		l = m.SeriesMounts.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Promises != nil {
+		l = m.Promises.SizeVT()
+		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2739,6 +2758,42 @@ func (m *BeginReply) UnmarshalVT(dAtA []byte) error {
 				m.SeriesMounts = &Coverage{}
 			}
 			if err := m.SeriesMounts.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 2620:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Promises", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Promises == nil {
+				m.Promises = &Promises{}
+			}
+			if err := m.Promises.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -5637,6 +5692,42 @@ func (m *BeginReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.SeriesMounts = &Coverage{}
 			}
 			if err := m.SeriesMounts.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 2620:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Promises", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Promises == nil {
+				m.Promises = &Promises{}
+			}
+			if err := m.Promises.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

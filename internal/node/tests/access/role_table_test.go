@@ -106,6 +106,7 @@ var mayCall = map[string]string{
 	"upload.abort":          "source",
 	"upload.begin":          "source",
 	"upload.commit":         "source",
+	"upload.promise":        "source",
 	"upload.hello":          "source",
 	"upload.put":            "source",
 	"upload.query":          "source",

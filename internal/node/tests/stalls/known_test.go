@@ -70,8 +70,8 @@ func TestKnownBug_V10_AStarvedEntryNodeIsNotPassedOver(t *testing.T) {
 	knowntest.Expect(t, slowest <= nodetest.LongestStall, fmt.Sprint("no backup takes over 2 s; the slowest took ", slowest))
 }
 
-// A source takes its turns as its backups begin. These begin while the nodes are idle, and then all send at once.
-func TestKnownBug_N31_ACrowdThatSendsLateSlowsOtherSources(t *testing.T) {
+// These backups begin while the nodes are idle, and then all send at once.
+func TestN31_ACrowdThatSendsLateSlowsNoOtherSource(t *testing.T) {
 	t.Parallel()
 	var slowest time.Duration
 	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
@@ -94,7 +94,7 @@ func TestKnownBug_N31_ACrowdThatSendsLateSlowsOtherSources(t *testing.T) {
 		slowest = slowestSmallBackup(s)
 		crowd.Wait()
 	})
-	knowntest.Expect(t, slowest <= nodetest.LongestStall, fmt.Sprint("no backup takes over 2 s; the slowest took ", slowest))
+	assert.LessOrEqual(t, slowest, nodetest.LongestStall)
 }
 
 // lateReader gives nothing before a time.

@@ -1,0 +1,123 @@
+package door
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+)
+
+const (
+	// A node that promises less than worthComparing asks nobody.
+	worthComparing = 300 * time.Millisecond
+	// It asks each cellmate every askGap, or every half of its wait: the later it is, the less.
+	askGap = 300 * time.Millisecond
+	// A cellmate's last commit shows its pace for at least proofLife.
+	proofLife = 2 * time.Second
+	// A node has lost touch if no cellmate has answered for leastSilence, or for half of its own wait.
+	leastSilence = 150 * time.Millisecond
+)
+
+// Cellmates compares a node's promise with those of the others, so that a client needs no second handshake to choose.
+// When all are slow, none is named, and no client moves.
+type Cellmates struct {
+	Door  *Door
+	Peers site.Peers
+
+	mu         sync.Mutex
+	words      map[vault.NodeID]*word
+	asked      time.Time
+	unanswered time.Time // when the first question since the last answer was put; zero if there is none
+}
+
+// word is what a cellmate last promised.
+type word struct {
+	promise *api.Promise
+	asked   time.Time // for that promise
+	asking  bool
+}
+
+// Promises returns this node's promise, and that of a cellmate which is far quicker, if one is known. It never waits.
+// See api.PromiseRequest for waited.
+func (c *Cellmates) Promises(waited time.Duration) *api.Promises {
+	reply := c.Own()
+	wait := time.Duration(reply.Own.Wait)
+	if wait < worthComparing || c.Peers.Map().Level() < vault.LineLevel {
+		return reply
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if time.Since(c.asked) >= max(askGap, wait/2) {
+		c.askAll()
+	}
+	reply.OutOfTouch = !c.unanswered.IsZero() && time.Since(c.unanswered) > max(leastSilence, wait/2)
+	reply.Unsure = len(c.words) > 0
+	found, proofLimit := 0, cmp.Or(waited, max(proofLife, 2*wait))
+	for _, w := range c.words {
+		theirs := w.now()
+		proven := theirs != nil && time.Duration(theirs.ProofAge) < proofLimit
+		reply.Unsure = reply.Unsure && !proven
+		if !proven || !theirs.IsFarUnder(wait) {
+			continue
+		}
+		if found++; rand.N(found) == 0 { // not the best, or all would crowd there
+			reply.Quicker = theirs
+		}
+	}
+	return reply
+}
+
+// Own is Promises without the comparison.
+func (c *Cellmates) Own() *api.Promises {
+	own := c.Door.Promise()
+	own.Node = c.Peers.Self().Id
+	return &api.Promises{Own: own}
+}
+
+// now returns the promise as it would stand if the cellmate had finished nothing since.
+func (w *word) now() *api.Promise {
+	if w.promise.GetProofAge() == 0 {
+		return nil
+	}
+	age := int64(time.Since(w.asked))
+	return &api.Promise{Node: w.promise.Node, Wait: w.promise.Wait + age/2, ProofAge: w.promise.ProofAge + age}
+}
+
+// askAll asks the entry nodes, except those on this host, which have no other processors to offer.
+func (c *Cellmates) askAll() {
+	c.asked = time.Now()
+	known, host := c.words, c.Peers.Self().Host()
+	c.words = map[vault.NodeID]*word{}
+	for _, member := range api.EntriesAmong(c.Peers.Members()) {
+		id := member.NodeID()
+		if member.Host() == host || wire.Slow(c.Peers.Node(id)) {
+			continue
+		}
+		w := cmp.Or(known[id], new(word))
+		if c.words[id] = w; !w.asking {
+			w.asking = true
+			go c.ask(id, w)
+		}
+	}
+	if c.unanswered.IsZero() && len(c.words) > 0 {
+		c.unanswered = c.asked
+	}
+}
+
+func (c *Cellmates) ask(id vault.NodeID, w *word) {
+	ctx, cancel := context.WithTimeout(context.Background(), site.CallTimeout)
+	defer cancel()
+	asked := time.Now()
+	reply, err := api.AskPromise.Call(ctx, c.Peers.Node(id), new(api.PromiseRequest))
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if *w = (word{promise: reply.GetOwn(), asked: asked}); err == nil {
+		c.unanswered = time.Time{}
+	}
+}
