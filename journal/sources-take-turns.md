@@ -41,7 +41,7 @@ In the one run of the second row that was traced, only the backup during which t
 **Limits.** Only a shortage of processor time is noticed, and not a full disk queue or link. Many sources under one credential are not held together. A backup waits a minute at most, so a crowd of very long ones does all run in the end.
 Buckets take no turns, since one endpoint speaks for many writers.
 
-## The aim is missed
+## The aim was missed
 
 Later runs did not bear the first row out. The nodes and the small backups had one core, and the crowd's clients another, on a crowded machine.
 
@@ -63,3 +63,7 @@ The nodes are idle meanwhile, so the allowance doubles until all have begun. A t
 | Have each put, and not each backup, ask a leader for its turn | Not built. It is the one that would bound the load, and needs a new call on the path of every large backup. |
 
 In today's code, the allowance of one fresh turn and four in all doubles four times a second, while every node of the source's cell answers within 10 ms.
+
+## Turns come before the data
+
+An upload now takes its turn at its first `Query`, and not as it begins. The allowance also stops growing while any node keeps a small backup waiting for a quarter of a second. [The door](the-door.md) has the reasons and the figures.

@@ -287,7 +287,7 @@ A state that says "known limit" is in [the promises](../../docs/promises.md#know
 | J7 | [Cases missed a backup that had been parked](J7-cases-missed-parked-backups.md) | Fixed |
 | J8 | [Erased bytes outstayed the receipt's date, and some key shards stay](J8-erased-bytes-outstayed-the-receipt.md) | Partly fixed; the rest is a known limit |
 | J9 | [Erasing a delete marker brought the deleted object back](J9-erasure-uncovered-a-deleted-object.md) | Fixed |
-| N31 | [One source's crowd of large backups slows other sources](N31-crowd-slows-other-sources.md) | Open |
+| N31 | [One source's crowd of large backups slows other sources](N31-crowd-slows-other-sources.md) | Partly fixed |
 | N60 | [A source that saves two things in turn reads all its files each time](N60-two-jobs-read-everything.md) | Fixed in 0.8.0 |
 | N77b | [`release --source` exited 4 although it had released the hold](N77b-release-called-a-mistake.md) | Fixed |
 | N78 | [A node that freezes again and again stalls backups](N78-node-freezes-again-and-again.md) | Partly fixed |
