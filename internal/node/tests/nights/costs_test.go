@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -13,15 +14,17 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
 // What a meter counts, beside the calls of each method.
 const (
-	calls, entries, syncs = "calls", "log entries", "syncs"
+	calls, entries, syncs, uploads = "calls", "log entries", "syncs", "uploads"
 
-	shardReads, keyReads, uploads = "shard.get", "keys.fetch", "gateway.turn"
+	shardReads, keyReads = "shard.get", "keys.fetch"
 )
 
 // meter counts what the nodes do.
@@ -36,8 +39,17 @@ func newMeter(s *nodetest.Steered) *meter {
 		m.add(calls, call.Method)
 		return call.Send()
 	})
-	s.BeforeProposals(func(*nodetest.Proposal) { m.add(entries) })
+	s.BeforeProposals(func(p *nodetest.Proposal) {
+		m.add(entries)
+		if command := new(catalog.Command); p.Machine == rsm.Catalog && command.UnmarshalVT(p.Command[1:]) == nil && beginsUpload(command) {
+			m.add(uploads)
+		}
+	})
 	return m
+}
+
+func beginsUpload(c *catalog.Command) bool {
+	return c.GetBegin() != nil || slices.ContainsFunc(c.GetBatch().GetCommands(), beginsUpload)
 }
 
 // countSyncs restarts the nodes on disks that count them.
