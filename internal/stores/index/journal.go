@@ -21,9 +21,9 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 )
 
-// The journal numbers the pairs that a store gains and loses, and keeps the newest in files. It is only a cache:
-// whatever goes wrong with it moves its horizon forward, and whoever needed the older changes then reads the store.
-// docs/formats/index.md describes the files.
+// The journal numbers the pairs that a store gains and loses, but for those that it purges, and keeps the newest in files.
+// It is only a cache: whatever goes wrong with it moves its horizon forward, and whoever needed the older changes
+// then reads the store. docs/formats/index.md describes the files.
 
 const (
 	// A change is a pair, a byte that is 1 for a drop, a spare byte, the time and a checksum.

@@ -66,6 +66,7 @@ func (s *Service) remove(pairs []byte, gone refset.Set) error {
 		_, err := s.store.update(func(t txn) error {
 			l, t.cursor = s.current.Load(), t.version.Cursor()
 			defer t.cursor.Close()
+			t.unlogged = true // this may be long after an erasure, and each copy purges by itself
 			for _, pair := range opDrop.inKeyOrder(part) {
 				id := (*vault.ChunkID)(pair)
 				old, err := t.get(id)

@@ -207,7 +207,9 @@ func TestThePatrolFindsWhatNobodyWasToldOf(t *testing.T) {
 		ids := randomIDs(500)
 		refs := c.register(c.pack(0, ids))
 		require.NoError(t, c.nodes[0].index.Restore(t.Context(), ids, refs, false)) // at one site only
+		c.net.Map.Settings.CompactionDeadline = int64(8 * time.Hour)
 		time.Sleep(6*time.Hour + time.Minute)
+		require.Empty(t, c.nodes[0].journalFiles(), "it has names whose deadline is long past")
 		require.InDelta(t, 8000/3/2, c.nodes[0].report().IndexEntries, 8000/3/4, "it keeps its pace")
 		for _, n := range c.nodes {
 			n.crash()

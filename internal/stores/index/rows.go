@@ -215,7 +215,8 @@ func (s *Service) applyAs(o op, rows []byte, dense bool) answers {
 		_ = s.store.view(run)
 		return out
 	}
-	if o == opAdd { // a refill mostly brings what is here already, and must not hold up the records of new packs
+	// Unless the node began empty, a refill mostly brings what is here already, and must not hold up the records of new packs.
+	if o == opAdd && !s.handedOver.Load() {
 		_ = s.store.view(run)
 	}
 	buffered, _ := s.store.update(func(t txn) error {

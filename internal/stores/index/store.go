@@ -185,6 +185,8 @@ type txn struct {
 	version *lsm.Version
 	writer  *lsm.Writer // nil in a view
 	cursor  *lsm.Cursor // set for reads that ascend
+	// unlogged keeps the changes out of the journal.
+	unlogged bool
 }
 
 func (t txn) get(id *vault.ChunkID) (e entry, err error) {
@@ -249,7 +251,9 @@ func (t txn) notePair(id *vault.ChunkID, old, e entry) {
 		term = -term
 	}
 	s.counts.digests[partitionOf(id[:])] += term
-	s.journal.add(id, ref[:], dropped, s.now)
+	if !t.unlogged {
+		s.journal.add(id, ref[:], dropped, s.now)
+	}
 }
 
 func (s *store) view(read func(txn) error) error {
