@@ -7,11 +7,14 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/policy"
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/packdir"
 	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
 // A refill may take weeks, and until it ends the other site has the only copy. So it begins with what an outage
@@ -23,6 +26,8 @@ const (
 	// The catalogs get sortPatience to say what is urgent, and sortPatiencePerPack more, which is far less than a copy takes.
 	sortPatience        = 2 * time.Second
 	sortPatiencePerPack = time.Millisecond
+	// urgentTries is how often a pack is tried again before less urgent ones go ahead.
+	urgentTries = 10
 )
 
 var mostUrgentFirst = []Urgency{Urgency_CRITICAL, Urgency_NEWEST, Urgency_LOCKED, Urgency_ANY}
@@ -126,6 +131,20 @@ func (s *Service) splitUrgent(ctx context.Context, urgency Urgency, packs []vaul
 	}
 	slices.Reverse(rest)
 	return urgent, rest
+}
+
+// copyAgain retries the urgent packs that have failed. The next pass over all that is missing may be weeks away.
+func (s *Service) copyAgain(ctx context.Context, work *copying, packs []vault.PackID, failed error) error {
+	for range urgentTries {
+		if failed == nil || vault.KindOf(failed) == vault.Full || wire.Down(s.twin()) || !pace.Sleep(ctx, backfillPause) {
+			break
+		}
+		state, release := s.Log.Snapshot()
+		packs = slices.DeleteFunc(packs, func(id vault.PackID) bool { return packdir.Get(state, id) != nil })
+		release()
+		failed = s.copyPacks(ctx, work, packs)
+	}
+	return failed
 }
 
 // reachedHere goes by this cell's catalog alone. Below format level 4, no other can be asked.
