@@ -13,7 +13,7 @@ the design moves on, so it may describe code that has gone. The last column says
 | [The night on many cells](night-on-many-cells.md) | Small packs keep to two cells, and idle cells call less. That halves the night on 1,000 nodes, and misses the aim. | |
 | [Shared rounds](shared-rounds.md) | Small packs go to all cells, and groups share R19's questions. Even filling costs 0.7 ms a backup on 1,000 nodes. | Its placement, by [stints](stints.md) |
 | [Stints](stints.md) | The cells take turns of 256 MiB. A young store of 1,000 nodes costs a quarter less, and one with chunks in every cell no less. | |
-| [Dropping from the index](index-drops.md) | Owners gather a cleanup's drops and read them in order, which halves the cost of a read. | |
+| [Dropping from the index](index-drops.md) | Owners gather a cleanup's drops and read them in order, which halves the cost of a read. | Its gathering, by [the index's upkeep](index-journal.md) |
 | [The age of the store](age-of-the-store.md) | Marking takes half the time, and memory levels off. The 100th night still misses its aim. | |
 | [Committing small backups](group-commit.md) | Two calls each, and one upload, pack and commit for a whole group. The night is 1.3 times as fast, and missed its aims. One crossing was built, and removed. | |
 | [The upload protocol](upload-protocol.md) | Begin, Query, Put and Commit, with signed grants. Large backups still use it. | For small backups, by [groups](group-commit.md) |
@@ -104,10 +104,11 @@ the design moves on, so it may describe code that has gone. The last column says
 | [The shard store](shard-store.md) | Shards are appended to segments, and synced in groups. | That segments are only rewritten, by [compaction](compaction.md); its start, by [the table of places](starting-a-full-disk.md) |
 | [Starting a full disk](starting-a-full-disk.md) | A saved table says where each shard lies, and the files have the last word. | |
 | [Compaction and merging](compaction.md) | Erased bytes are zeroed in place, expired ones wait, and small packs are merged. | |
-| [The index](index.md) | A hint in hash partitions, which waits for no disk. | Its hubs and routers, by [catalog cells](catalog-cells.md) and then by [hubs that write behind](index-hubs.md); its storage, by [one store](one-store.md) |
+| [The index](index.md) | A hint in hash partitions, which waits for no disk. | Its hubs and routers, by [catalog cells](catalog-cells.md) and then by [hubs that write behind](index-hubs.md); its storage, by [one store](one-store.md); its healing, by [a journal](index-journal.md) |
 | [The index's hubs](index-hubs.md) | One node at each site settles races from memory and feeds the owners in batches. A hit loads its pack's table. | |
 | [A replica's state](replica-state.md) | Hashed layers in memory over Pebble. | Its reading at start, by [one store](one-store.md) |
 | [Refills of the index](index-refills.md) | A few late records made whole sites publish their packs again. They are now sent again first. | |
+| [The index's upkeep](index-journal.md) | Kept digests, a journal and a paced cursor replace the scans. A refill begins with critical backups. Reclaiming costs half, and misses its aim. | |
 | [One store](one-store.md) | The cell's layers hold the index too, and a large store is checked after it opens. | |
 
 ## Failures and scale
