@@ -47,4 +47,13 @@ Each use of a name is a round, and a hold carries its round. Without that, a slo
 
 ## Speed
 
-[The figures](../docs/figures.md#archives) have the times.
+The aim was 80% of a restore's speed, in under 500 MB. [The figures](../docs/figures.md#archives) meet it by their medians, but for the smallest input.
+
+- A writing costs about 0.1 s more than a restore whatever its size, since its record, its holds and its signatures each need both sites.
+- Large files are the narrowest case: 91% for 2 GiB and 88% for 8 GiB. The slowest of three runs had 66%, with over twice the others' system time. Two earlier runs had 86% and 94%.
+- The writer takes half as much user time again as a restore. It verifies each chunk as a restore does, and then hashes and encrypts it. To skip the verifying would seal a rotten chunk into the last copy.
+
+## The recorded check
+
+Two runs on three cores had 17 faults and 18 archives, and broke no promise about archives. The second had cuts, and ended with 2 of 1,374 chunks stored twice.
+The cluster had duplicates before any import had added a backup, so that is probably [S16](bugs/S16-chunks-stored-twice.md).
