@@ -292,11 +292,10 @@ func (r *run) finish(manifest *api.Manifest, root []byte) (*api.CommitReply, err
 
 // send stores all but the tree's root, which it returns.
 func (r *run) send(manifest *api.Manifest) (root []byte, err error) {
-	if r.review != nil {
-		r.review.TakeCensus(r.ctx)
-	}
 	p := r.newPipeline(0)
-	if r.Tree != nil {
+	if r.review != nil {
+		r.check(r.review.Walk(r.ctx, r.Tree, p.visit))
+	} else if r.Tree != nil {
 		r.check(source.Walk(r.ctx, r.Tree, p.visit))
 	} else if r.Copy != nil {
 		r.check(p.copy())

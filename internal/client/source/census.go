@@ -3,6 +3,7 @@ package source
 import (
 	"cmp"
 	"context"
+	"errors"
 	"hash/maphash"
 	"slices"
 	"time"
@@ -38,8 +39,48 @@ type countedFolder struct {
 // placeMet is set in a place that the walk has met.
 const placeMet = 1
 
-// TakeCensus comes before the walk. A snapshot needs none, and a further attempt goes by the first one's.
-func (r *Review) TakeCensus(ctx context.Context) {
+// Walk takes the census, and then walks a tree that shows the review's disk. If no folder changed
+// meanwhile, nothing can have moved past the census, and its nodes stand for the walk's. That spares listing the disk twice.
+func (r *Review) Walk(ctx context.Context, t Tree, visit func(*Node) error) error {
+	began := time.Now()
+	listed := r.takeCensus(ctx)
+	if t != Tree(r.disk) || listed == nil || !r.disk.stoodStill(listed, began) {
+		return Walk(ctx, t, visit)
+	}
+	for i, n := range listed {
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		if err := visit(n); err != nil {
+			return err
+		}
+		listed[i] = nil
+	}
+	return nil
+}
+
+// stoodStill reports whether each folder among the nodes is known to hold the names that it held at some time before they were listed.
+func (d *Disk) stoodStill(listed []*Node, since time.Time) bool {
+	trusted := map[uint64]bool{}
+	for _, p := range d.places {
+		if p.named && p.node.Kind == tree.Dir {
+			v := d.volumeOf(p.node.Device, p.handle)
+			trusted[p.node.Device] = v.local && v.changeTime == kept && !v.settable
+		}
+	}
+	return !slices.ContainsFunc(listed, func(n *Node) bool {
+		if n.Kind != tree.Dir || n.waypoint {
+			return errors.Is(n.Err, ErrVanished)
+		}
+		now := Node{Entry: tree.Entry{Path: n.Path, Kind: tree.Dir}}
+		return !trusted[n.Device] || n.Err != nil || d.restat(&now) != nil || now.Device != n.Device || now.Inode != n.Inode ||
+			!now.ChangeTime.Equal(n.ChangeTime) || !Settled(&now.Entry).Before(since)
+	})
+}
+
+// takeCensus returns the nodes in order, unless they take more memory than a walk may read ahead.
+// A snapshot needs no census, and a further attempt goes by the first one's.
+func (r *Review) takeCensus(ctx context.Context) (listed []*Node) {
 	d := r.disk
 	for i := range d.census.entries {
 		d.census.entries[i].place &^= placeMet
@@ -48,8 +89,9 @@ func (r *Review) TakeCensus(ctx context.Context) {
 		folder.seenUntil = 0
 	}
 	if d.snapshot != nil || d.census.entries != nil {
-		return
+		return nil
 	}
+	nodes, attributeBytes := 0, 0
 	c := census{seed: maphash.MakeSeed(), anyInode: d.IgnoreInode, folders: map[string]*countedFolder{}}
 	err := Walk(ctx, d, func(n *Node) error {
 		if n.Kind == tree.Dir {
@@ -58,15 +100,23 @@ func (r *Review) TakeCensus(ctx context.Context) {
 		if n.Kind != 0 {
 			c.entries = append(c.entries, counted{c.placeOf(n), c.looksOf(n), c.above(n.Path)})
 		}
+		nodes, attributeBytes = nodes+1, attributeBytes+tree.XattrBytes(n.Xattrs)
+		if nodes > maxNodesAhead || attributeBytes > maxAttributesAhead {
+			listed = nil
+		} else {
+			listed = append(listed, n)
+		}
 		if len(c.entries)%namesAtOnce == 0 {
 			Pulse(ctx)
 		}
 		return nil
 	})
-	if err == nil { // otherwise the walk meets that error too
-		slices.SortFunc(c.entries, func(a, b counted) int { return cmp.Compare(a.place, b.place) })
-		d.census = c
+	if err != nil { // the walk meets that error too
+		return nil
 	}
+	slices.SortFunc(c.entries, func(a, b counted) int { return cmp.Compare(a.place, b.place) })
+	d.census = c
+	return listed
 }
 
 func (c *census) placeOf(n *Node) uint64 {
