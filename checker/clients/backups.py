@@ -10,7 +10,7 @@ from typing import Any
 
 from checker.rig import files
 from checker.rig.mishaps import Process, mishap, strike
-from checker.rig.record import UNIT
+from checker.rig.record import SITES, UNIT
 from checker.rig.run import ANY, Run
 from checker.rig.source import Plan, Source
 from checker.rig.threads import together
@@ -113,7 +113,7 @@ def resumed(run: Run, rng: random.Random, source: Source) -> float:
 
 
 def large_tree(run: Run, rng: random.Random, source: Source) -> float:
-    """A tree of many chunks, changed a little. Many of its files are copies of each other."""
+    """A tree of many chunks, changed a little. Many of its files are copies of each other. It may be parked."""
     plan, last = source.plan, source.last
 
     def content() -> tuple[str, int]:
@@ -133,7 +133,13 @@ def large_tree(run: Run, rng: random.Random, source: Source) -> float:
         if way in ("move", "delete"):
             del plan[some]
     source.fill({**plan, "own/secret": (f"leaf{source.serial // 4}", UNIT)})
-    made = source.save(rng, keep=25, **mishap(rng, 0.06, 0.5))
+    options: dict[str, Any] = dict(keep=25, **mishap(rng, 0.06, 0.5))
+    if rng.random() < 0.1:
+        options["cache"] = f"{source.name}-cold{source.serial}"
+    if rng.random() < 0.5:
+        made = source.save(rng, "--park", site=rng.choice(SITES), **options)
+    else:
+        made = source.save(rng, **options)
     if made["rc"] == 0 and last and rng.random() < 0.5:
         run.erase(last)
     return 1 + rng.random() * 2

@@ -55,7 +55,7 @@ def assemble(run: Run) -> tuple[list[Client], list[str]]:
     add_each(backups.dump, "dump", 1)
     add_each(backups.repeated, "same", 1)
     add_each(backups.resumed, "res", 1)
-    add_each(backups.large_tree, "tree", 1)
+    add_each(backups.large_tree, "tree", 2)
     add_each(backups.thinned, "thin", 1)
     add_each(backups.held, "held", 2)
     add(backups.crowd, sources("crowd", CROWD))

@@ -34,7 +34,7 @@ def parse() -> argparse.Namespace:
     add = parser.add_argument_group("the clients").add_argument
     add("--pace", type=float, default=1, help="multiplies the clients' pauses")
     add("--officers", type=int, default=3, help="clients that lock, hold, erase and redact")
-    add("--tree", type=int, default=1500, help="files in the large tree; from 8,000 a commit reads only what differs")
+    add("--tree", type=int, default=1500, help="files in each large tree")
     add("--bulk", type=int, default=64, help="MiB that are saved first and stay, so that catching up takes a while")
     add("--without", default="", help="clients to leave out, by the comma-separated names of their functions")
     add("--routine-cleanup", action="store_true", help="never run gc during the load")

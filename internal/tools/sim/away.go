@@ -96,11 +96,16 @@ func (w *world) keepParking(stop context.Context, r *rand.Rand, source string) {
 		for i := r.IntN(len(content)); i < len(content); i++ {
 			content[i] = byte(r.Uint32())
 		}
-		c := must(client.New(w.admin, client.Options{Site: pick(r, "", "east", "west"), Cache: client.NoCache{}, Network: w}))
+		input, all, kept := history.OneFile(string(content)), string(content), client.Cache(client.NoCache{})
+		if w.trees > 0 {
+			input, all = history.AmongMany(string(content))
+			kept = w.Cache()
+		}
+		c := must(client.New(w.admin, client.Options{Site: pick(r, "", "east", "west"), Cache: kept, Network: w}))
 		began := time.Now()
-		result, err := c.Backup(stop, history.OneFile(string(content)), client.BackupOptions{Source: source, Park: true})
+		result, err := c.Backup(stop, input, client.BackupOptions{Source: source, Park: true})
 		if w.acknowledged("backup", err) {
-			made := parkedBackup{id: result.ID, content: string(content)}
+			made := parkedBackup{id: result.ID, content: all}
 			if result.Parked {
 				made.parking = &taking{made.id.Home(), began, time.Now()}
 			}

@@ -40,6 +40,7 @@ func init() {
 		"reshape":   {strike: (*striker).reshapeUnderFaults},
 		"regrow":    {strike: (*striker).reshapeAndPutBack, lasts: 2 * stormFor, witnesses: true},
 		"away":      {strike: (*striker).sitesGoAway, lasts: 3 * stormFor},
+		"trees":     {strike: func(s *striker, _ vault.Site) { s.dealFor(time.Hour) }, adjust: treesInTwoCells},
 		"replace":   {strike: (*striker).replace, witnesses: true},
 	}
 	for name, kind := range maps.Clone(kinds) {
@@ -56,6 +57,10 @@ func calmWeather(p *plan) {
 func stewardsOfTwoCells(p *plan) {
 	p.cellCount, p.packCell = 2, false
 	withStewards(p)
+}
+
+func treesInTwoCells(p *plan) {
+	p.cellCount, p.packCell, p.people, p.nightly, p.churn, p.trees, p.pause = 2, false, 0, 0, 0, 4, 150*time.Millisecond
 }
 
 func withStewards(p *plan) {

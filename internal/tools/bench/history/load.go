@@ -99,7 +99,7 @@ func specialists() []func(*worker, context.Context) error {
 	}
 }
 
-// reconnect gives the worker new clients if the configs have changed. Every other worker has a cache.
+// reconnect gives the worker new clients if the configs have changed. Every other worker has a cache, and more of those with large trees.
 func (w *worker) reconnect() (err error) {
 	if w.connected == w.shape.Load() {
 		return nil
@@ -107,7 +107,7 @@ func (w *worker) reconnect() (err error) {
 	w.disconnect()
 	w.connected = w.shape.Load()
 	options := client.Options{Cache: client.NoCache{}}
-	if w.number%2 == 0 {
+	if w.number%2 == 0 || w.options.Trees > 0 && w.number%4 == 1 {
 		options.Cache = w.cache()
 	}
 	for site := 0; site < len(w.users) && err == nil; site++ {

@@ -2,8 +2,10 @@ package history
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
+	"testing/fstest"
 	"time"
 
 	"github.com/lockvault/lockvault/client"
@@ -61,6 +63,8 @@ func (r *run) chooseJobs() []func(*worker, context.Context) error {
 	case r.options.Stewards > 0:
 		return append(slices.Repeat([]func(*worker, context.Context) error{(*worker).steward}, r.options.Stewards),
 			(*worker).outliveAPolicy, (*worker).answerCase, (*worker).backUpUnderPolicy)
+	case r.options.Trees > 0:
+		return append(slices.Repeat([]func(*worker, context.Context) error{(*worker).churnWide}, r.options.Trees), (*worker).hurryCase)
 	case r.options.Churn > 0:
 		if jobs = slices.Repeat([]func(*worker, context.Context) error{(*worker).churn}, r.options.Churn); r.options.Officer {
 			jobs = append(jobs, (*worker).hurryCase)
@@ -119,6 +123,17 @@ const (
 	TrueAnswers   = trueAnswers
 	WorkResumes   = workResumes
 )
+
+// AmongMany returns a folder of several nodes in which only the first file varies, and all of its files' bytes in order.
+func AmongMany(content string) (_ client.Input, all string) {
+	files, rest := folder{}, ""
+	files.put("file", []byte(content))
+	for i := range fewWideFiles {
+		data := fmt.Sprint(i % 100)
+		files[fmt.Sprintf("many/%0*d", longNameBytes, i)], rest = &fstest.MapFile{Data: []byte(data), Mode: 0o644, Sys: uint64(i + 1)}, rest+data
+	}
+	return client.FromFS(files), content + rest
+}
 
 // OneFile returns a folder that makes a small backup.
 func OneFile(content string) client.Input {

@@ -15,6 +15,8 @@ import (
 const (
 	// So many files make a tree of twice 256 KiB. After a few changes its commit reads only what differs from the parent's.
 	wideFolders, wideFiles = 30, 8000
+	// With long names, so few make a tree of several leaves.
+	fewWideFiles, longNameBytes = 500, 200
 	// interruptedBytes is enough for a pack to be stored before the client stops.
 	interruptedBytes = 7 << 20
 	// longKeep outlasts the cleanups that a backup must survive once its parent is gone.
@@ -57,12 +59,39 @@ type saved struct {
 // copies come and go, so a commit that miscounts them loses a chunk that is still in use.
 func (w *worker) backUpWide(ctx context.Context) error {
 	w.prefix = "wide-"
+	part := w.changeWide(wideFiles, 16)
+	// Every other source keeps its backups, so that the last check compares each tree with its refset.
+	e, err := w.succeed(ctx, []time.Duration{longKeep, 0}[w.generation%2])
+	if e != nil {
+		w.readPart(ctx, e.ID, part)
+	}
+	return err
+}
+
+// churnWide is backUpWide at the pace of churn: it waits for no erasure and no cleanup.
+func (w *worker) churnWide(ctx context.Context) error {
+	w.prefix = "leaves-"
+	w.changeWide(fewWideFiles, longNameBytes)
+	e := w.pad("stamp")
+	e.Slow = true
+	if err := w.backUp(ctx, w.users[1+w.number%2], e, client.FromFS(w.files)); err != nil || e.Answer != done {
+		return err
+	}
+	if w.parent != (client.BackupID{}) && !w.oneIn(4) {
+		w.eraseSoon(ctx, w.parent)
+	}
+	w.parent = e.ID
+	return nil
+}
+
+// changeWide makes a night's changes to a tree of about so many files, and returns one of its folders.
+func (w *worker) changeWide(files, nameBytes int) string {
 	w.nextSource()
 	name := func() string {
-		return fmt.Sprintf("dir%02d/%016x", w.random.IntN(wideFolders), w.random.Uint64())
+		return fmt.Sprintf("dir%02d/%0*x", w.random.IntN(wideFolders), nameBytes, w.random.Uint64())
 	}
-	for fresh := len(w.files) == 0; fresh && len(w.files) < wideFiles; {
-		w.files.put(name(), block(w.salt, uint64(w.generation)<<40|w.random.Uint64N(wideFiles), 60))
+	for fresh := len(w.files) == 0; fresh && len(w.files) < files; {
+		w.files.put(name(), block(w.salt, uint64(w.generation)<<40|w.random.Uint64N(uint64(files)), 60))
 	}
 	paths := slices.Sorted(maps.Keys(w.files))
 	for _, i := range w.random.Perm(len(paths))[:[]int{1, 1, 1, 2, 2, 40}[w.random.IntN(6)]] {
@@ -86,12 +115,7 @@ func (w *worker) backUpWide(ctx context.Context) error {
 		}
 	}
 	w.files.put("stamp", block(w.salt, w.random.Uint64(), 40))
-	// Every other source keeps its backups, so that the last check compares each tree with its refset.
-	e, err := w.succeed(ctx, []time.Duration{longKeep, 0}[w.generation%2])
-	if e != nil {
-		w.readPart(ctx, e.ID, to)
-	}
-	return err
+	return to
 }
 
 // backUpHoard is one night of a source whose files each came in a small pack of their own. Cleanup thins and
