@@ -19,7 +19,7 @@ func (s *service) announceClosing(ctx context.Context, reference string, today i
 	if _, err := s.merge(ctx, nil, &api.Case{Reference: reference, Closing: today}); err != nil {
 		return vault.NoEffect(err)
 	}
-	if !pace.Sleep(ctx, api.ClosingGrace) {
+	if !pace.Sleep(ctx, api.ClosingGrace+api.ClosingsPatience) {
 		return vault.Errorf(vault.Unavailable, "case %q stays open: %v", reference, context.Cause(ctx))
 	}
 	return nil

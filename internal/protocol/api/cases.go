@@ -25,11 +25,14 @@ var Find = wire.NewMethod[FindRequest, FindReply]("backup.find", vault.RoleSourc
 // CasesIn tells someone who may restore a backup which open cases it bears on.
 var CasesIn = wire.NewMethod[CasesInRequest, CasesInReply]("backup.cases", vault.RoleSource|vault.RoleRestore, wire.Recovery|wire.Heavy)
 
-// CheckClosings is for a backup that starts again after ClosingGrace or more.
+// CheckClosings is for a small backup that is slow, and for one that starts again after ClosingGrace or more.
 var CheckClosings = wire.NewMethod[ClosingsRequest, Empty]("case.closings", vault.RoleSource, wire.Ordinary)
 
 // ClosingGrace is how long a closing lets small backups end before it turns them away.
 const ClosingGrace = 2 * time.Second
+
+// ClosingsPatience is how long a slow one waits for CheckClosings before it opens an upload. A closing adds that to its grace.
+const ClosingsPatience = 500 * time.Millisecond
 
 // The calls about holds on whole sources. Any node takes them.
 var (

@@ -40,7 +40,7 @@ func requireNoUploads(o nodetest.Office) {
 
 func TestAClosingWaitsForASmallBackupWhoseSourceIsSlow(t *testing.T) {
 	for path, want := range map[string]error{"letter": nil, "rota": client.Failed} {
-		for _, lead := range []time.Duration{0, time.Second, time.Minute} {
+		for _, lead := range []time.Duration{0, time.Second, 1100 * time.Millisecond, time.Minute} {
 			nodetest.InOffice(t, func(o nodetest.Office) {
 				open := o.Opened("DSR", path)
 				resume, saved := slowWard(o, o.Client)
@@ -95,7 +95,7 @@ func TestAClosingWaitsForASmallBackupWhoseNodeIsSlow(t *testing.T) {
 }
 
 func TestASlowSmallBackupLeavesNoUpload(t *testing.T) {
-	for _, took := range []time.Duration{time.Second, time.Second + time.Millisecond, time.Minute} {
+	for _, took := range []time.Duration{time.Second, time.Second + time.Millisecond, 5 * time.Second, 5*time.Second + time.Millisecond, time.Minute} {
 		nodetest.InOffice(t, func(o nodetest.Office) {
 			resume, saved := slowWard(o, o.Client)
 			time.Sleep(took)
@@ -104,6 +104,21 @@ func TestASlowSmallBackupLeavesNoUpload(t *testing.T) {
 			requireNoUploads(o)
 		})
 	}
+}
+
+func TestASlowSmallBackupOpensAnUploadOnlyOnceItIsVerySlowIfNoCaseIsClosing(t *testing.T) {
+	nodetest.InOffice(t, func(o nodetest.Office) {
+		o.Opened("DSR", "letter")
+		resume, saved := slowWard(o, o.Client)
+		for _, want := range []bool{false, true} {
+			time.Sleep(4 * time.Second)
+			status, err := o.Status(o.Ctx)
+			require.NoError(o, err)
+			require.Equal(o, want, status.Sites[0].OpenUploads+status.Sites[1].OpenUploads > 0)
+		}
+		resume()
+		require.NoError(o, <-saved)
+	})
 }
 
 // Nothing can tell the closing of it, and afterwards the case's paths are gone.
