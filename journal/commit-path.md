@@ -66,3 +66,36 @@ The first row was not timed against the code before it. That code spent 0.53 s o
 
 The catalog in columns was not built. Its model saves about 90 µs of a backup's 2,200, and it changes how every reader finds a record.
 
+## Erasures
+
+Erasures set out in waves, but a wave fell apart at its first call. Each erasure started a batch of its own, unless 128 had met at that one node within a quarter of a second.
+A batch that would start beside another now lingers for 10 ms. For 312 erasures during a night, in two runs each, that took these counts down:
+
+| Calls | Before | After |
+| --- | --- | --- |
+| `twin.drain` | 461, 508 | 133, 135 |
+| `twin.shred` and `twin.sign` | 494, 572 | 147, 153 |
+| `twin.clock` | 2,219, 1,932 | 1,302, 1,288 |
+| `keys.destroy`, which did not change | 680, 1,112 | 856, 896 |
+
+## Idling
+
+A node outside the catalog cell takes 0.74 ms of CPU a second, as in 0.7.0, and three quarters of its calls are Raft's heartbeats. On 1,000 nodes that is about 3% of a night, so it was left.
+
+## The figures
+
+These are of `bench night --nights 2 --at-once 512`, in turn, on four cores of a busy machine, with the clusters in memory. Every listing and restore was right.
+Each is the nodes' CPU over the clients'. The later build has all the other work since 0.7.0 too.
+
+| | 0.7.0 | a99864e1 | The aim, as a share of 0.7.0 |
+| --- | --- | --- | --- |
+| 16 nodes at scale 0.15, the night with cleanup | 3.35, 3.57, 3.48 | 2.57, 2.69, 2.60 | 0.47, and the floor is 0.19 |
+| Its first night | 1.65, 1.68, 1.70 | 1.69, 1.75, 1.60 | |
+| 200 nodes at scale 0.1, the night with cleanup | 4.71 | 3.76, 3.58 | 0.5 |
+| The same with `--aged` | | 4.37, 4.22 | 1.15 times the row above |
+
+**The aims for small machines are missed.** The night costs about three quarters of what it did, and most of that gain came earlier, from [counting by refs](cost-of-lines.md).
+No one thing bounds it. In a profile of the night with cleanup, sockets and frames took 29%, handshakes 12%, the scheduler and the collector 11%, applying 9%, Raft and its log 7%, shards 7% and the index 6%.
+The floor assumes that a call costs only its bytes, and that a replica decodes nothing.
+
+Groups wait for 64 members at most. A higher bound would save more where the cells are many, and lengthen the window. It was not measured.
