@@ -109,6 +109,8 @@ the design moves on, so it may describe code that has gone. The last column says
 | [The index](index.md) | A hint in hash partitions, which waits for no disk. | Its hubs and routers, by [catalog cells](catalog-cells.md) and then by [hubs that write behind](index-hubs.md); its storage, by [one store](one-store.md); its healing, by [a journal](index-journal.md) |
 | [The index's hubs](index-hubs.md) | One node at each site settles races from memory and feeds the owners in batches. A hit loads its pack's table. | |
 | [A replica's state](replica-state.md) | Hashed layers in memory over Pebble. | Its reading at start, by [one store](one-store.md) |
+| [The routine check](routine-check.md) | Bounded batches from a cursor in the log: the new backups, and a share of the sources each day. | |
+| [Sums, and the cost of a new disk](sums.md) | The state machines keep digests of ranges and counts of keys. A new disk costs a third, and missed a fifth. The report has no checkpoint. | |
 | [Refills of the index](index-refills.md) | A few late records made whole sites publish their packs again. They are now sent again first. | |
 | [The index's upkeep](index-journal.md) | Kept digests, a journal and a paced cursor replace the scans. A refill begins with critical backups. Reclaiming costs half, and misses its aim. | |
 | [One store](one-store.md) | The cell's layers hold the index too, and a large store is checked after it opens. | |
