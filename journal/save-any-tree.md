@@ -62,6 +62,20 @@ Of the nodes' 37 ms, the Save's own work is about 5: parsing both trees 1.4, com
 comparing the rest. All else is calls, syncs and scheduling, most of it for each group. Of the client's 80, `stat` and listing take 21,
 page faults 18 (counted in the others too), the packages' initialization 8, and its credential 3.5. Its floor of 20 ms allows 5 for starting.
 
+## Against 0.7.0
+
+The same 64 machines and five cores, in three alternating turns of three nights. A turn's first night is left out, as it has the other program's
+changes too. The first figure of each row is of the night after the first backups, which costs both more. We did not find out why.
+
+| ms a backup | 0.7.0 | Now | Ratio of the medians | Aim | Floor |
+| --- | --- | --- | --- | --- | --- |
+| Nodes | 99, 82, 79, 77, 84, 78 | 65, 31, 27, 28, 34, 27 | 0.36 | 0.2 | 2.5 |
+| Client | 122, 107, 111, 120, 132, 123 | 73, 71, 82, 70, 85, 75 | 0.61 | 0.5 | 20 |
+| Nodes, first night | 297 | 299 | | | 56 |
+
+**Both aims are missed here.** About 40 backups arrive each second on five cores, which keeps the groups small. On 32 idle cores with 256 machines,
+0.7.0 took 68 and 139 ms in one run. The other five runs, and all of the new code, were cut off by a time limit that was set too low.
+
 ## Not built
 
 | Idea | Why not |
