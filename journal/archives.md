@@ -55,5 +55,6 @@ The aim was 80% of a restore's speed, in under 500 MB. [The figures](../docs/fig
 
 ## The recorded check
 
-Two runs on three cores had 17 faults and 18 archives, and broke no promise about archives. The second had cuts, and ended with 2 of 1,374 chunks stored twice.
+Three runs on three cores had 26 faults and 49 archives, and broke no promise about archives. The second had cuts, and ended with 2 of 1,374 chunks stored twice.
 The cluster had duplicates before any import had added a backup, so that is probably [S16](bugs/S16-chunks-stored-twice.md).
+The third had only this client, with cuts and kills. Those held up three imports and no writing, which is over in a fraction of a second. A cut in the middle of a writing needs an aimed step, which is not written.
