@@ -27,6 +27,8 @@ const (
 	lateHandshakes = 4
 	// The question to its node is given leastAnswerWait, or half of the wait so far.
 	leastAnswerWait = 200 * time.Millisecond
+	// A node that promises over longestMove is short of something too, and may share that with the first. A second try would only add to it.
+	longestMove = 4 * time.Second
 	// choiceLife is how long a promise, and the choice of a node by it, hold.
 	choiceLife = 10 * time.Second
 	// mostLentBytes bounds a request that is repeated if it lends its bytes, which a try that has been given up may still read.
@@ -164,7 +166,8 @@ func (m mover) awaitQuicker(ctx context.Context, began time.Time) (*site.Node, *
 			turn++
 		}
 		waited := time.Since(began)
-		if promise.GetProofAge() > 0 && time.Duration(promise.ProofAge) < waited && promise.IsFarUnder(waited) {
+		hasOvertaken := promise.GetProofAge() > 0 && time.Duration(promise.ProofAge) < waited
+		if hasOvertaken && promise.IsFarUnder(waited) && time.Duration(promise.Wait) < longestMove {
 			node := c.Map().Node(vault.NodeID(promise.Node))
 			if node != nil && node.Site == m.node.Site && node.Cell == m.node.Cell && !c.outOfReach(node.NodeID()) {
 				return node, promise

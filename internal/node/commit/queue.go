@@ -22,6 +22,8 @@ const (
 	// longestGathering bounds how long a group is held back for company.
 	longestGathering = 500 * time.Millisecond
 	gatherPoll       = 5 * time.Millisecond
+	// A group takes no more members than the last one's pace would prepare in timelyPreparation, since a late one is made again.
+	timelyPreparation = twin.GroupLife / 4
 	// A group that takes longestPreparation has outlasted all its deadlines, and must not hold up the later ones.
 	longestPreparation = 2 * time.Minute
 )
@@ -30,10 +32,11 @@ const (
 type queue struct {
 	committer *Committer
 	// commit gives each member of one group its outcome. It calls prepared once the next group may leave.
-	commit    func(ctx context.Context, members []*member, prepared func())
-	batches   *batch.Batcher[waiter, struct{}]
-	arrivals  arrivals
-	roundTime atomic.Int64 // how long the last proposal took
+	commit      func(ctx context.Context, members []*member, prepared func())
+	batches     *batch.Batcher[waiter, struct{}]
+	arrivals    arrivals
+	mostMembers atomic.Int64 // 0 for any number
+	roundTime   atomic.Int64 // how long the last proposal took
 }
 
 type waiter struct {
@@ -73,15 +76,29 @@ func (q *queue) join(ctx context.Context, m *member, weight int) error {
 	return vault.Errorf(vault.Unknown, "backup %s may or may not be committed: %w", m.ID, context.Cause(ctx))
 }
 
-// run returns when the group is prepared, so that the next one's chunks are stored while this one is logged.
-func (q *queue) run(waiters []waiter) ([]struct{}, error) {
-	left := time.Now()
-	q.arrivals.leave(len(waiters))
-	results := make([]struct{}, len(waiters))
-	// Their clients have most likely saved through another node meanwhile.
-	if waiters = slices.DeleteFunc(slices.Clone(waiters), func(w waiter) bool { return w.hasLeft() }); len(waiters) == 0 {
-		return results, nil
+// run makes one group, or several in turn if one would not be prepared in time.
+func (q *queue) run(batch []waiter) ([]struct{}, error) {
+	q.arrivals.leave(len(batch))
+	for waiters := slices.Clone(batch); ; {
+		// The clients of those that have left have most likely saved through another node.
+		if waiters = slices.DeleteFunc(waiters, func(w waiter) bool { return w.hasLeft() }); len(waiters) == 0 {
+			return make([]struct{}, len(batch)), nil
+		}
+		count := len(waiters)
+		if most := int(q.mostMembers.Load()); most > 0 {
+			count = min(count, most)
+		}
+		left := time.Now()
+		life := q.send(slices.Clone(waiters[:count]), left)
+		q.mostMembers.Store(max(enoughMembers, int64(count)*int64(timelyPreparation)/int64(max(time.Since(left), time.Millisecond))))
+		if waiters = waiters[count:]; len(waiters) == 0 {
+			q.gather(life, left)
+		}
 	}
+}
+
+// send returns when the group is prepared, so that the next one's chunks are stored while this one is logged. The context ends with the group.
+func (q *queue) send(waiters []waiter, left time.Time) context.Context {
 	members := make([]*member, len(waiters))
 	var queued time.Duration
 	for i, w := range waiters {
@@ -100,8 +117,7 @@ func (q *queue) run(waiters []waiter) ([]struct{}, error) {
 		}
 	}()
 	pace.Await(context.Background(), prepared, longestPreparation)
-	q.gather(ctx, left)
-	return results, nil
+	return ctx
 }
 
 // gather holds the next group back, since a group costs much the same whatever its size. If the log is slow, that is
