@@ -46,9 +46,32 @@ One window of bytes replaces the fixed queue of large puts, and bounds small bac
 Under 40,960 restores a cell changed leaders for some seconds, and restores gave up after 15 s. Losing both sites' votes for 45 s in simulated time does the same.
 Longer patience for all failures would also delay the news that a site is down. So a node that can reach most of its voters marks the failures that an election explains, and only those are waited out. Leases are unchanged.
 
+## Figures
+
+These are nights of 5,200 small backups on sixteen nodes, which shared three cores with the generator. The machine's load was about 150, and each row is one run.
+
+| A link of 5 Mbit/s | At once | Backups a second | Calls repeated | Chunks stored twice |
+| --- | --- | --- | --- | --- |
+| Before | 4,096 | 108 | 1,216 | 13 |
+| The door and moves | 4,096 | 96 | 1,378 | 0 |
+| And groups sized by the last one's pace | 4,096 | 103 | 189 | 586 |
+| And no move to a node that promises over 4 s (kept) | 4,096 | 106 | 0 | 0 |
+| The same | 256 | 127 | 0 | 0 |
+
+**The door alone gained nothing there.** Its window was already wide when the link became thin, so a node's next group took hundreds and outlasted its life. A group now takes no more members than the last one's pace would prepare in 5 s, and 64 at least.
+The chunks that were then stored twice most likely came of calls that moved between two long queues. No work is repeated now, but **goodput with 16 times the clients is still 83%**, and no better than before. That was not traced. Such a night takes 15 s on these cores with no fault at all.
+
+| An entry node gets a tenth of the time, 256 at once | Healthy: backups a second | Starved: the p99 and the slowest, s | Backups a second | Chunks stored twice |
+| --- | --- | --- | --- | --- |
+| Before, first and fourth run | 566; 686 | 1.17, 1.86; 1.07, 1.55 | 506; 506 | 0; 14 |
+| After, second and third | 551; 543 | 1.10, 1.34; 1.01, 1.60 | 496; 514 | 148; 312 |
+
+The node is demoted in both builds, so moves add little, and both tries of a moved call may store its chunks. **That a healthy night costs under 3% is not shown**: both runs were slower than both of before, within a noise of 20%.
+Frozen, narrow and lossy entry nodes, and 2,048 at once on idle cores, were not measured.
+
 ## What is left
 
 - [V10](bugs/V10-backups-stall-past-two-seconds.md)'s test still fails, at 2.4 to 10 s against 11.5. Its last backups have no later one to overtake them, and the others were not traced.
 - [P23](bugs/P23-slow-disks-finished-nothing.md) is untouched: the door cannot shorten a sync of the log.
 - A new client still waits 0.4 s for a handshake with a demoted node before it dials another. It has no word of any node by then.
-- The first 4 MiB of a crowd enter at once, and so does all that a window had grown to before a link became thin. That one round can still outlast its deadline.
+- A group that is under way when a link becomes thin can still outlast its deadline.
