@@ -90,3 +90,48 @@ These are on 32 cores with nothing else running, with `--scale 0.5 --at-once 204
 | Healthy second nights, backups a second (median of nine, and range) | 6,468 (3,616 to 7,365) | 6,701 (4,806 to 7,365) |
 
 No cost to a healthy night shows, but that noise would hide one of 3%.
+
+A backup of 250 MiB took 2.0 to 2.4 s and its restore 0.6 to 0.8 s, with no fault, a starved node or a freezing one, and nobody else was demoted. The old build took 2.6 to 2.9 s with or without a fault, so that run shows no harm and no gain.
+
+## Every fault, against the aims
+
+The aims were a p99 within twice the healthy night's, a slowest backup of 1.5 s, and 85% of the throughput. Each row is one run with 256 at once, in the same three figures. No backup failed.
+The first column is of 1d8a37a3, and the second of b4bda69b, whose clients also race a late call at another entry node. Listings and restores were compared only in the second column's starved host, and matched.
+
+| Fault | First | Second |
+| --- | --- | --- |
+| None | 0.9, 0.56, 99% | |
+| Starved: no role; hub; receiver | 1.0, 0.50, 98%; 1.1, 0.55, 94%; 1.1, 0.73, 95% | |
+| Starved leader | 1.6, 0.68, 86% | |
+| Starved entry node | 1.4, 1.06, 93% | 1.4, 1.19, 103% |
+| Starved host, with two nodes | 1.5, 0.93, **83%** | 1.5, 0.76, 90% |
+| Freezing: no role; leader | 1.2, 0.68, 95%; 1.4, 0.81, **84%** | |
+| Freezing entry node | 1.6, **1.52**, 96% | 1.8, **1.51**, 92% |
+| A disk that is slow; that stalls | 1.1, 0.70, 93%; 0.8, 0.46, 110% | |
+| 5% loss: no role | 1.2, 0.50, 91% | |
+| 5% loss: entry node | 1.5, **1.53**, 90% | 1.4, 0.97, 89% |
+| An entry node at 4 Mbit/s | **2.2**, 1.30, **79%**; in an earlier run **5.0**, **2.28**, **83%** | 1.4, 1.00, 90% |
+| Killed: leader; entry node | 0.9, 0.52, 90%; 0.8, 0.42, 109% | |
+| Killed: hub; receiver | Beside a compiler on the same cores: 1.8, 0.97, **64%**; 1.4, **1.83**, 87% | 1.2, 0.60, 92%; 1.1, 0.65, 94% |
+| Paused: entry node; leader | | 1.9, 1.15, **81%**; 1.6, 0.75, **84%** |
+| Paused: hub; receiver | | 1.3, 0.63, 95%; 1.2, 0.74, 98% |
+| 20 Mbit/s between the sites | | **2.7**, 1.28, **49%** |
+| Four times the clients | | 2.3, 1.56, 163% |
+
+## What bounds each miss
+
+These are by reasoning from the logs, and no single backup was traced.
+
+- **A leader.** Every backup of both sites stands still until the verdict and the election, about 0.35 s. That is 7% of a night of 5 s, and would be nothing in a long one. A quicker verdict would depose leaders for a hiccup.
+- **A frozen or paused entry node.** It can neither hang up nor refuse. The slowest backups are most likely those that it had told of room, which wait a second for it. A quarter of the new clients also wait 0.4 s for its handshake,
+  since each is a new process and knows nothing. Only the client can shorten either.
+- **A starved entry node with 2,048 at once.** The same, and 1,600 to 2,300 backups were turned away after their handshakes, which alone may fill a tenth of a core. It was not measured again with clients that race.
+- **Its duplicates.** A backup that is sent on stores its chunks again if the slow node has published them and has yet to store them. One night with a starved host still left 165. I did not check that cleanup removes these.
+- **The thin link** is the limit itself, and no node stands out.
+
+Not measured: a thin link with sixteen times the clients, large trees, the restore storm, arrivals that do not wait for earlier backups, several cells, and separate machines.
+
+## The recorded check
+
+It has two new faults, a starved and a freezing node. With seed 82202, `--seconds 130 --pace 6 --only slow_starved,slow_freezing,stutter` and its limit of 2 s on stalls, 8 faults and 5,823 requests gave no violation.
+Each site ended with exactly six key shards for each backup, and no duplicate. Seed 82201 had not finished, since I had not built `lockvault-s3`. The simulation has the kind `slow`, which exercises the hedges but demotes nobody.

@@ -1,6 +1,7 @@
 # N78a: An entry node that only clients could reach held up its backups
 
 Partly fixed. Repeats of its test under load then showed a stall of 4.1 s in one run of six. That was not traced, so the test is expected to fail again, with its workload and limit unchanged.
+Since [cells watch for slow nodes](../slowness-as-routing.md), 29 runs of 30 have taken 0.6 to 1.4 s. The other took 4.0 s, which is one wait for an election, and was not traced either.
 
 **Found by** the recorded check.
 
