@@ -13,6 +13,8 @@ NOTICED = 10  # seconds after which a site must know that the other is away
 PROMPT = 7  # seconds: half of the time for which a client tries before it gives up on a site
 LONE_RUN_LEVEL = 4
 
+ENTRY_BYTES = 128  # the most that one small file adds to a backup's list of files
+
 
 def asks_for_run(e: Event) -> bool:
     return e["op"] == "job" and "run" in e["argv"]
@@ -141,7 +143,7 @@ def parked_data_is_sent_once(h: History) -> None:
             continue
         if h.counts_from(before) > e["t1"] and not h.may_be_lost(before) and not before["optional"]:
             changed = sum(file[1] for path, file in e["files"].items() if before["files"].get(path) != file)
-            if e["out"]["new_bytes"] > changed + 4 * UNIT:  # the list of files is new too
+            if e["out"]["new_bytes"] > changed + max(4 * UNIT, ENTRY_BYTES * len(e["files"])):  # the list is new too
                 h.violation("M12-sent-twice", e, f"{e['out']['id']} sent {e['out']['new_bytes']} bytes for {changed}")
 
 
