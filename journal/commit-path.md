@@ -94,7 +94,18 @@ Each is the nodes' CPU over the clients'. The later build has all the other work
 | 200 nodes at scale 0.1, the night with cleanup | 4.71 | 3.76, 3.58 | 0.5 |
 | The same with `--aged` | | 4.37, 4.22 | 1.15 times the row above |
 
-**The aims for small machines are missed.** The night costs about three quarters of what it did, and most of that gain came earlier, from [counting by refs](cost-of-lines.md).
+At full scale each ran once, in turn, on 32 cores of an AMD EPYC, **without the final listings and restores**. The later build is 855e0aba.
+
+| The night with cleanup | 0.7.0: the nodes' CPU, s; over the clients'; window, s; p99, s | Later |
+| --- | --- | --- |
+| 16 nodes | 213; 2.77; 12.7; 0.95 | 158; 2.12; 11.8; 1.37 |
+| 1,000 nodes | 345; 4.35; 19.5; 1.54 | 196; 2.52; 14.1; 1.15 |
+| The same with `--aged` | | 379; 4.16; 25.3; **9.69** |
+
+The first night went from 287 s to 243 on 16 nodes, and from 418 to 326 on 1,000. The aged run stalled for about ten seconds, which was not traced.
+One suspect is that a question whose round takes over 0.7 s goes to every cell by itself, so that being late adds work.
+
+**The aims for small machines are missed.** On 16 nodes the night costs about three quarters of what it did, and most of that gain came earlier, from [counting by refs](cost-of-lines.md).
 No one thing bounds it. In a profile of the night with cleanup, sockets and frames took 29%, handshakes 12%, the scheduler and the collector 11%, applying 9%, Raft and its log 7%, shards 7% and the index 6%.
 The floor assumes that a call costs only its bytes, and that a replica decodes nothing.
 
