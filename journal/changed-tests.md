@@ -424,3 +424,5 @@ A second tester (a model) read these, which came later.
 | The tests of drafts, `commitUnheard`, the panic in a group, `nodetest.Spread` | They follow the new commit path. A draft may have several nodes | As strict. Other tests that saved many files now take that path too, and it was not checked which of them meant an upload. |
 | `TestDropsThatComeTogetherAreAllApplied` | Senders no longer wait for the batch, and a lookup must miss at once | A changed rule. Its timing no longer shows that the drops share one batch. |
 | The proxy's test, the judge of stalls | Other addresses, and two more faults under the same limit | As strict. |
+| The tests of a death in mid-copy, `TestRemovedPackStaysGone` | They strike at the digests, which now come before the lists, and allow one key for the sums | As strict. Nothing strikes between the digests and the lists. |
+| `TestN31_...`, the count of a night's uploads | An expected failure became an ordinary test, and uploads are counted in the log | As strict, with the same load and limit. |
