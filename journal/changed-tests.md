@@ -426,3 +426,4 @@ A second tester (a model) read these, which came later.
 | The proxy's test, the judge of stalls | Other addresses, and two more faults under the same limit | As strict. |
 | The tests of a death in mid-copy, `TestRemovedPackStaysGone` | They strike at the digests, which now come before the lists, and allow one key for the sums | As strict. Nothing strikes between the digests and the lists. |
 | `TestN31_...`, the count of a night's uploads | An expected failure became an ordinary test, and uploads are counted in the log | As strict, with the same load and limit. |
+| The rule `M12-sent-twice` for parked backups | The list of files may take 128 bytes a file, if that is over 16 KiB | As strict for every client that parked before, since none has over 128 files. For the new trees of 1,500 it catches a resend of the whole, but not of up to about 45 files. |
