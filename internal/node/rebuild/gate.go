@@ -2,6 +2,7 @@ package rebuild
 
 import (
 	"context"
+	"sync/atomic"
 
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -70,13 +71,16 @@ func (l gatedLog) Lead(job func(context.Context, uint64)) {
 }
 
 // AfterCatchingUp runs job if this node, as leader, finds that its cell was behind its twin, or ahead of its site's cleanup.
+// Every job runs until it has succeeded once, whatever the others have done.
 func (s *Service) AfterCatchingUp(job func(context.Context) error) {
+	var done atomic.Bool
 	s.Settled().Lead(func(ctx context.Context, _ uint64) {
-		for s.wasBehind.Load() && job(ctx) != nil {
-			if !pace.Sleep(ctx, backfillPause) {
+		for s.wasBehind.Load() && !done.Load() {
+			if job(ctx) == nil {
+				done.Store(true)
+			} else if !pace.Sleep(ctx, backfillPause) {
 				return
 			}
 		}
-		s.wasBehind.Store(false)
 	})
 }
