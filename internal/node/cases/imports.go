@@ -1,7 +1,9 @@
 package cases
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/formats/policy"
@@ -12,7 +14,8 @@ import (
 
 // An imported backup is older than its source's closed cases, and none of them has searched it (R31). They are reopened
 // before its commit, as for a backup that is reinstated. A closing does not wait for an upload that began after it,
-// so after the commit the cases are told again: one may have searched, or closed, in between.
+// so one that is under way is told then too, and no longer counts. The cases are told again after the commit,
+// but the importer may not live to do that.
 
 // longestClosing is how long after its announcement a closing is taken to be under way.
 const longestClosing = 24 * time.Hour
@@ -25,12 +28,17 @@ func ReopenForImport(ctx context.Context, peers site.Peers, request *ReopenReque
 }
 
 // openingForImport returns what a case must gain, or nil. An import may have millions of backups, so it adds as few as it can.
-func openingForImport(c *api.Case, request *ReopenRequest, skew time.Duration) *api.Opening {
+func openingForImport(c *api.Case, request *ReopenRequest, today int64, skew time.Duration) *api.Opening {
 	committed := request.Removed
 	hasClosed := c.Closed != 0 && c.Closed >= committed-skew.Milliseconds()
-	isClosing := c.Closed == 0 && committed != 0 && c.Closing > committed-longestClosing.Milliseconds() && !needsPaths(c)
+	isClosing := c.Closed == 0 && c.Closing > cmp.Or(committed, today)-longestClosing.Milliseconds() && !needsPaths(c)
 	if !policy.Matches(c.Sources, request.Source) || !hasClosed && !isClosing {
 		return nil
 	}
 	return &api.Opening{Nonce: escrow.KeyOf(string(request.Backup), uint32(c.Closed)), Reinstated: request.Backup, Imported: true}
+}
+
+// missesImport reports whether a closing's case may have been told of an import since it began. It would not wait for that upload.
+func (r *Review) missesImport(c *api.Case) bool {
+	return r.Close && int(r.Rivals) != len(c.Rivals) && slices.ContainsFunc(c.Rivals, (*api.Opening).GetImported)
 }

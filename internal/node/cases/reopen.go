@@ -38,7 +38,7 @@ func (s *service) reopen(ctx context.Context, from *vault.Identity, request *Reo
 	if err := s.Log.Barrier(ctx); err != nil {
 		return nil, vault.NoEffect(err)
 	}
-	openings, err := s.mayHaveMissed(request)
+	openings, err := s.mayHaveMissed(ctx, request)
 	if err != nil {
 		return nil, err
 	}
@@ -53,7 +53,13 @@ func (s *service) reopen(ctx context.Context, from *vault.Identity, request *Reo
 }
 
 // mayHaveMissed returns the opening that each case must gain for a backup that is reinstated or imported, by its reference.
-func (s *service) mayHaveMissed(request *ReopenRequest) (map[string]*api.Opening, error) {
+func (s *service) mayHaveMissed(ctx context.Context, request *ReopenRequest) (_ map[string]*api.Opening, err error) {
+	var today int64
+	if request.Imported && request.Removed == 0 {
+		if today, err = s.Twin.Today(ctx); err != nil {
+			return nil, vault.NoEffect(err)
+		}
+	}
 	skew, openings := time.Duration(s.Peers.Map().Settings.MaxSkew), map[string]*api.Opening{}
 	since := request.Removed - skew.Milliseconds()
 	state, release := s.Log.Snapshot()
@@ -65,7 +71,7 @@ func (s *service) mayHaveMissed(request *ReopenRequest) (map[string]*api.Opening
 		}
 		var opening *api.Opening
 		if request.Imported {
-			opening = openingForImport(c, request, skew)
+			opening = openingForImport(c, request, today, skew)
 		} else if hasBackup(state, c.Reference, request.Backup) || policy.Matches(c.Sources, request.Source) && (c.Closed == 0 || c.Closed >= since) {
 			opening = &api.Opening{Nonce: escrow.KeyOf(string(request.Backup), request.Reinstated), Reinstated: request.Backup}
 		}

@@ -81,6 +81,8 @@ func (s *service) review(ctx context.Context, closing *requests.Request, change 
 			return nil, err
 		} else if c.Closed != 0 || c.NeedsPaths {
 			return s.review(ctx, closing, change, by, today)
+		} else if r.missesImport(c) {
+			return nil, errGained(c.Reference)
 		}
 		r.searchFor(c, s.reserveParts(c.Reference))
 	}
@@ -100,13 +102,17 @@ func (s *service) review(ctx context.Context, closing *requests.Request, change 
 		return c, err
 	}
 	if all.holders() == 0 {
-		return nil, vault.Errorf(vault.Failed, "case %q stays open: it has just gained paths or a backup, so repeat the command", c.Reference)
+		return nil, errGained(c.Reference)
 	}
 	kind := vault.Locked
 	if all.Due > 0 {
 		kind = vault.Failed
 	}
 	return nil, vault.Errorf(kind, "case %q stays open: its paths may still be in %d of the backups: see lockvault case show", c.Reference, all.holders())
+}
+
+func errGained(reference string) error {
+	return vault.Errorf(vault.Failed, "case %q stays open: it has just gained paths or a backup, so repeat the command", reference)
 }
 
 func (s *service) withPaths(ctx context.Context, reference string) (c *api.Case, err error) {
@@ -123,7 +129,7 @@ func (s *service) withPaths(ctx context.Context, reference string) (c *api.Case,
 func (s *service) resume(c *api.Case, change *api.CaseChange, today int64) (r *Review, fresh bool) {
 	r = new(Review)
 	fresh = s.unseal(sealsReview, change.Progress, r) != nil || r.Nonce != c.Nonce || r.Close != change.Close || today-r.Date > progressLife.Milliseconds()
-	if fresh {
+	if fresh = fresh || r.missesImport(c); fresh {
 		r = &Review{Nonce: c.Nonce, Close: change.Close, Began: today}
 		for _, cell := range s.Peers.Map().OpenCells() {
 			for at := range uint32(vault.Sites) {
