@@ -50,3 +50,18 @@ All 246 new seeds passed. One more run did not start, since it named a kind of f
 
 Three scripts first failed through the tester's own errors: a wrong flag, a credential without the role, and a missing label. A fourth made no officer, so Windows was not tried against approvals.
 The client's package was built only as far as the Windows program, and not installed. The reviews of changed tests are [on their own page](changed-tests.md).
+
+## Two copies of a request, and archives under faults
+
+A second tester ran these on sixteen whole nodes in simulated time, from ae77a672. Calls between nodes and proposals were delayed at random. Faults came at random moments, so not every step is sure to have been struck.
+
+| What was tried | Outcome |
+| --- | --- |
+| 79 runs of 60 clients each, with one entry node slow by up to 8 s at a third of its steps. They made small backups, uploads, rivals under `--once`, backups just under a quota, S3 puts with and without a condition, and erasures straight after a backup. That node or a cell's first was killed, or the link was cut before or meanwhile, with `--park`. | Over 800 calls were raced, about 200 of them a Save and 40 a Commit. Each acknowledged backup was listed once and restored at both sites, no refused or erased one was listed, and `check` found no damage. |
+| 48 timings of two copies of one Save against the closing of a case that covers it | The case stayed open each time, and there was one backup. Two timings are kept as tests. |
+| 124 writings, imports and retirements, the first two also beside a retirement, with four erasers racing. The link was cut, or a cell's first node, a site or the client was killed. | No backup of a finished archive was erased, none that was erased came back, and no lock was shorter. **Once a hold outlasted its retirement** ([F404](bugs/F404-hold-outlasts-a-retirement.md)). Once a writing that was retired as it began said that the archive "has been written already". |
+| An import that begins while a case is closing, and whose client dies just after the commit | **A wrong answer.** The case stayed closed over a backup that had its paths. Only a call after the commit told a closing, and a repeated import does not make that call. Now the call before the commit ends the closing. Both halves of the fix are needed by `TestR31_ACaseDoesNotCloseOverAnImportWhoseClientDies`. |
+| `TestR16_ASiteGoesOnFromTheCycleOfACellThatIsAhead`, which failed in most runs at b44570a9 | Cell 0 waited for nothing: it was never asked. The jobs that follow a catch-up shared one flag, and the daily check's cleared it before cleanup's had begun. 30d0ffc2 happened to remove that job. Each job now has its own flag, with which b44570a9 passed 40 of 40. |
+
+The first twelve runs of the first kind, and one of the third, failed through the tester's own errors: a wrong prefix, a case for sources without backups, and the retirement of an archive that had never begun. Two batches were stopped at their time limits, and only finished runs are counted.
+By reading alone, a client that dies just after an import's commit also leaves that backup without its own entry in the audit trail. For a day after a failed closing, each imported backup adds to the case's record.
