@@ -63,5 +63,6 @@ A second tester ran these on sixteen whole nodes in simulated time, from ae77a67
 | An import that begins while a case is closing, and whose client dies just after the commit | **A wrong answer.** The case stayed closed over a backup that had its paths. Only a call after the commit told a closing, and a repeated import does not make that call. Now the call before the commit ends the closing. Both halves of the fix are needed by `TestR31_ACaseDoesNotCloseOverAnImportWhoseClientDies`. |
 | `TestR16_ASiteGoesOnFromTheCycleOfACellThatIsAhead`, which failed in most runs at b44570a9 | Cell 0 waited for nothing: it was never asked. The jobs that follow a catch-up shared one flag, and the daily check's cleared it before cleanup's had begun. 30d0ffc2 happened to remove that job. Each job now has its own flag, with which b44570a9 passed 40 of 40. |
 
+After the fix, 24 more runs of the first kind and 60 of the third found nothing.
 The first twelve runs of the first kind, and one of the third, failed through the tester's own errors: a wrong prefix, a case for sources without backups, and the retirement of an archive that had never begun. Two batches were stopped at their time limits, and only finished runs are counted.
 By reading alone, a client that dies just after an import's commit also leaves that backup without its own entry in the audit trail. For a day after a failed closing, each imported backup adds to the case's record.
