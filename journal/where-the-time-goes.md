@@ -70,3 +70,7 @@ This is one run of 4d042949. Two generators played their first night ahead of th
 Under 40,960 restores at once, one catalog cell changed its leader three times and its members ten times in a minute, and a lease could not be renewed meanwhile. No restore gave a wrong byte.
 
 Issuing the 1,040,000 credentials took four minutes.
+
+## After the new commit path, and the routing around slow nodes
+
+The questions are the same. Do the waits at a few entry nodes go, do restores ride out an election, and what bounds the night then?
