@@ -105,8 +105,18 @@ At full scale each ran once, in turn, on 32 cores of an AMD EPYC, **without the 
 The first night went from 287 s to 243 on 16 nodes, and from 418 to 326 on 1,000. The aged run stalled for about ten seconds, which was not traced.
 One suspect is that a question whose round takes over 0.7 s goes to every cell by itself, so that being late adds work.
 
+The stall came again in three of three further aged runs, with counters, on a busier host. The build lacked the other work that landed just before a99864e1.
+
+| Setting | The nodes' CPU, s | p99, s | Groups | `shard.holds` | `cell.Exchange` | `peers.probe` |
+| --- | --- | --- | --- | --- | --- | --- |
+| As it is | 363 | 7.8 | 114 | 100,000 | 124,000 | 57,000 |
+| Groups wait for 512 members | 345 | 6.8 | 127 | 97,000 | 118,000 | 44,000 |
+| That, and rounds 200 ms apart | 311 | 5.2 | 100 | 87,000 | 102,000 | 65,000 |
+
+Groups already have over 400 members there. Each still costs about 850 polls, so they hardly share rounds. Over half of the CPU is outside the catalog cell.
+
 **The aims for small machines are missed.** On 16 nodes the night costs about three quarters of what it did, and most of that gain came earlier, from [counting by refs](cost-of-lines.md).
 No one thing bounds it. In a profile of the night with cleanup, sockets and frames took 29%, handshakes 12%, the scheduler and the collector 11%, applying 9%, Raft and its log 7%, shards 7% and the index 6%.
 The floor assumes that a call costs only its bytes, and that a replica decodes nothing.
 
-Groups wait for 64 members at most. A higher bound would save more where the cells are many, and lengthen the window. It was not measured.
+Groups wait for 64 members at most. A higher bound might save more where the cells are many, and lengthen the window. On the aged store it made them no larger.
