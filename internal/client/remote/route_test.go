@@ -1,14 +1,18 @@
 package remote
 
 import (
+	"context"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/cache"
+	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/config"
 	"github.com/lockvault/lockvault/internal/protocol/pki"
 	"github.com/lockvault/lockvault/internal/protocol/site"
@@ -64,3 +68,30 @@ func TestACallTriesTheOtherSiteHoweverSlowlyTheFirstRefuses(t *testing.T) {
 		}))
 	})
 }
+
+// A node hangs up when it is demoted, which at the peak can befall several in turn.
+func TestASlowCallOutlastsNodesThatHangUpOnIt(t *testing.T) {
+	for _, want := range []struct {
+		hangUps int32
+		kind    vault.Kind
+	}{{3, 0}, {100, vault.Unknown}} {
+		synctest.Test(t, func(t *testing.T) {
+			var tries atomic.Int32
+			cluster := threeNodes(t, new(testnet.Memory), func(_ *site.Node, server *wire.Server) {
+				slowCall.Handle(server, func(ctx context.Context, _ *vault.Identity, _ *api.Empty) (*api.Empty, error) {
+					if tries.Add(1) <= want.hangUps && pace.Sleep(ctx, 2*ElectionPatience) {
+						server.HangUpOnClients()
+						<-ctx.Done()
+					}
+					return new(api.Empty), nil
+				})
+			})
+			began := time.Now()
+			_, err := slowCall.Call(t.Context(), cluster.Anywhere(0).At(0).With(Change), new(api.Empty))
+			require.Equal(t, want.kind, vault.KindOf(err), "%v", err)
+			require.Less(t, time.Since(began), 2*OverloadPatience)
+		})
+	}
+}
+
+var slowCall = wire.NewMethod[api.Empty, api.Empty]("test.slow", vault.RoleRestore, 0)
