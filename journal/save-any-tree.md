@@ -76,6 +76,33 @@ changes too. The first figure of each row is of the night after the first backup
 **Both aims are missed here.** About 40 backups arrive each second on five cores, which keeps the groups small. On 32 idle cores with 256 machines,
 0.7.0 took 68 and 139 ms in one run. The other five runs, and all of the new code, were cut off by a time limit that was set too low.
 
+## On 32 cores
+
+These are ae77a672 and 0.7.0 in turn, three runs each, on 32 cores of an AMD EPYC with nothing else running. [The workload](../docs/figures.md#a-night-of-real-trees) had seed 5902 and 128 machines, half the number that the aims were set with.
+Every run's listings and restores matched. The cores waited for their host for 2, 16 and 51 s in 0.7.0's runs, and for 172, 3 and 41 s in the others.
+
+| | 0.7.0 | Now | Ratio of the medians | Aim |
+| --- | --- | --- | --- | --- |
+| **Nodes, ms a backup: night 3, an ordinary one** | 64.1, 61.3, 66.6 | 24.3, 18.4, 19.5 | **0.30** | 0.2 |
+| Night 2 | 62.6, 71.4, 79.7 | 57.9, 44.0, 50.9 | **0.71** | |
+| Night 4, with cleanup | 125, 145, 145 | 111, 87, 113 | **0.77** | 0.33 |
+| Night 1 | 414, 296, 279 | 420, 328, 383 | **1.29** | 0.5 |
+| Client, ms: night 3 | 122, 129, 140 | 92, 76, 93 | **0.71** | 0.5 |
+| Night 2 | 120, 128, 135 | 108, 82, 100 | 0.78 | |
+| Night 4 | 123, 127, 136 | 93, 77, 94 | 0.73 | |
+| Night 1 | 1,911, 1,674, 1,995 | 2,252, 1,461, 1,805 | 0.94 | |
+| Window, s: night 3 | 1.09, 1.12, 1.20 | 0.94, 0.94, 0.98 | 0.84 | |
+| Night 2 | 1.12, 1.21, 1.22 | 1.20, 1.16, 0.96 | 0.96 | |
+| Night 4 | 2.58, 2.71, 3.12 | 2.61, 2.14, 2.59 | 0.96 | |
+| Night 1 | 15.7, 13.1, 15.6 | 21.2, 12.1, 15.3 | 0.98 | |
+| p99, s: night 3 | 0.86, 0.99, 1.07 | 0.79, 0.72, 0.85 | 0.80 | |
+| Night 2 | 0.99, 1.01, 1.00 | 1.10, 0.87, 0.84 | 0.87 | |
+| Night 4 | 1.09, 1.01, 1.25 | 0.96, 0.82, 0.89 | 0.82 | |
+| Night 1 | 15.5, 12.8, 15.3 | 21.1, 11.6, 15.0 | 0.98 | |
+
+**All four aims are missed.** The first night cost the nodes more in each of the three pairs, though its median lies within 0.7.0's range.
+Night 2 has as many changes as night 3 and costs the nodes 2.6 times as much, where 0.7.0 shows little difference. Neither was profiled.
+
 ## Not built
 
 | Idea | Why not |
