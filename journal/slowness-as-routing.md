@@ -118,6 +118,31 @@ The first column is of 1d8a37a3, and the second of b4bda69b, whose clients also 
 | 20 Mbit/s between the sites | | **2.7**, 1.28, **49%** |
 | Four times the clients | | 2.3, 1.56, 163% |
 
+## A starved entry node, beside 0.7.0
+
+These are ae77a672, whose clients race, and 0.7.0 in turn, three runs each, with `--scale 0.4 --at-once 2048` on 32 cores with nothing else running.
+Each run had one cluster with no fault and one with the starved node. No backup failed. **Listings and restores were not compared.**
+
+| | 0.7.0 | Now | Aim |
+| --- | --- | --- | --- |
+| Starved: p99, s | 19.7, 17.4, 23.4 | 1.05, 1.07, 1.14 | |
+| The night before: p99, s | 0.52, 0.51, 0.53 | 0.41, 0.47, 0.45 | |
+| The one over the other | 38, 34, 44 | **2.6, 2.3, 2.5** | 2 |
+| Starved: the slowest, s | 25.5, 19.1, 26.5 | **1.59**, 1.41, **1.72** | 1.5 |
+| Starved: backups a second | 787, 876, 755 | 5,683, 6,603, 5,637 | |
+| The night before | 5,960, 6,284, 6,012 | 7,647, 7,761, 7,647 | |
+| The share that is left | 13%, 14%, 13% | **74%**, 85%, **74%** | 85% |
+| Starved: retries | 146, 87, 319 | 822, 821, 542 | |
+| Starved: duplicates | 0, 13, 123 | 11, 7, 10 | |
+| No fault, night 2: backups a second | 4,804, 6,500, 5,909 | 7,536, 8,031, 7,482 | |
+| Its p99, s | 0.84, 0.50, 0.58 | 0.40, 0.43, 0.46 | |
+| No fault, night 3: backups a second | 5,293, 6,541, 5,960 | 7,123, 7,591, 7,298 | |
+| Its p99, s | 0.66, 0.53, 0.59 | 0.50, 0.44, 0.52 | |
+| Its duplicates | 0, 8, 0 | 9, 18, 11 | |
+
+The starved night's p99 is an eighteenth of 0.7.0's, and **all three aims are missed** by the medians. The first run had an election, and the other two had two changes of members each.
+Healthy second nights run 1.28 times as fast as 0.7.0's, by the median of six, but third nights with no fault leave more duplicates.
+
 ## What bounds each miss
 
 These are by reasoning from the logs, and no single backup was traced.
@@ -125,7 +150,7 @@ These are by reasoning from the logs, and no single backup was traced.
 - **A leader.** Every backup of both sites stands still until the verdict and the election, about 0.35 s. That is 7% of a night of 5 s, and would be nothing in a long one. A quicker verdict would depose leaders for a hiccup.
 - **A frozen or paused entry node.** It can neither hang up nor refuse. The slowest backups are most likely those that it had told of room, which wait a second for it. A quarter of the new clients also wait 0.4 s for its handshake,
   since each is a new process and knows nothing. Only the client can shorten either.
-- **A starved entry node with 2,048 at once.** The same, and 1,600 to 2,300 backups were turned away after their handshakes, which alone may fill a tenth of a core. It was not measured again with clients that race.
+- **A starved entry node with 2,048 at once.** The same, and 1,600 to 2,300 backups were turned away after their handshakes, which alone may fill a tenth of a core. That count is from before clients raced.
 - **Its duplicates.** A backup that is sent on stores its chunks again if the slow node has published them and has yet to store them. One night with a starved host still left 165. I did not check that cleanup removes these.
 - **The thin link** is the limit itself, and no node stands out.
 
