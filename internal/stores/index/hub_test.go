@@ -118,14 +118,14 @@ func TestAHubBoundsTheCallsForAPack(t *testing.T) {
 	for _, cells := range []int{1, 8} {
 		synctest.Test(t, func(t *testing.T) {
 			c := newCluster(t, cells, 8)
-			synctest.Wait()
+			settle() // the owners compare their shares as they start
 			var calls atomic.Int64
 			c.watch(func(_, _ *node, _ string, _ wire.Message) { calls.Add(1) })
 			ids, _ := c.rush(packs)
 			settle()
 			c.requireCounts(uint64(len(ids)), 0)
-			t.Logf("%d cells: %.1f calls a pack", cells, float64(calls.Load())/packs)
-			require.Less(t, calls.Load()/packs, map[int]int64{1: 20, 8: 45}[cells], "calling each owner takes 117 on 8 cells")
+			t.Logf("%d cells: %.2f calls a pack", cells, float64(calls.Load())/packs)
+			require.Less(t, float64(calls.Load())/packs, map[int]float64{1: 19.5, 8: 44.5}[cells], "calling each owner takes 117 on 8 cells")
 		})
 	}
 }
