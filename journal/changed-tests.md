@@ -427,3 +427,6 @@ A second tester (a model) read these, which came later.
 | The tests of a death in mid-copy, `TestRemovedPackStaysGone` | They strike at the digests, which now come before the lists, and allow one key for the sums | As strict. Nothing strikes between the digests and the lists. |
 | `TestN31_...`, the count of a night's uploads | An expected failure became an ordinary test, and uploads are counted in the log | As strict, with the same load and limit. |
 | The rule `M12-sent-twice` for parked backups | The list of files may take 128 bytes a file, if that is over 16 KiB | As strict for every client that parked before, since none has over 128 files. For the new trees of 1,500 it catches a resend of the whole, but not of up to about 45 files. |
+
+`TestAHubBoundsTheCallsForAPack` failed 6 of 128 runs, at 45.0 calls a pack. It counted 140 to 385 calls with which the owners compare their shares as they start, and hedged lookups had added about 30 to its 17,750.
+It now waits for the start to end, and its limit is 44.5 in place of 45. In 192 runs the most was 44.23.

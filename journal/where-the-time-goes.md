@@ -74,3 +74,52 @@ Issuing the 1,040,000 credentials took four minutes.
 ## After the new commit path, and the routing around slow nodes
 
 The questions are the same. Do the waits at a few entry nodes go, do restores ride out an election, and what bounds the night then?
+
+The first set of machines was gone, and other tenants took more of the second. So that set ran 7fa308a5, and then 4d042949 again on emptied disks, with the same seeds. Each is one run.
+One generator of the new build and three of the old began their first night late, and are left out of it.
+
+| | Night 1, before | Night 1, after | Night 2, before | Night 2, after |
+| --- | --- | --- | --- | --- |
+| Backups | 884,000 | 988,000 | 1,040,000 | 1,040,000 |
+| **It took, s** | **200** | **150** | **Stopped unfinished, after about 280** | **102** |
+| The limit, s | 4 | 4 | 2 | 2 |
+| Half of the machines had finished, s | 104 | 74 | | 44 |
+| 90% had, s | 180 | 132 | | 85 |
+| The long tail, s | 20 | 19 | | 17 |
+| A backup: the median, the p99 and the slowest, s | 5.8, 30, 69 | 3.1, **43, 118** | | 2.3, 20, 39 |
+| Calls repeated | 35,823 | **363,050** | | **356,012** |
+| Chunks stored twice, until cleanup | 0.2% | **1.1%** | | 1.0% |
+| *The hosts, up to the 90%* | | | | |
+| Computing | 14% | 14% | | 15% |
+| In the kernel | 22% | 26% | | 25% |
+| Waiting for a disk | 2% | 3% | | 3% |
+| Taken by other tenants; on the worst host | 19%; 67% | 18%; 66% | | 18%; 62% |
+| **Idle** | **43%** | **39%** | | **39%** |
+| The disk was busy; a host sent, MB/s | 22%; 8 | 32%; 11 | | 31%; 6 |
+| The nodes' CPU a backup, ms | 26 | 19 | | 12 |
+| *A backup's mean wait up to the 90%, ms* | | | | |
+| Outside its group, now with the door | 510 | 1,860 | | 486 |
+| In the queue for a group | 454 | 990 | | 872 |
+| Preparing | 1,082 | 1,845 | | 1,114 |
+| Of that, side by side: the log; the index's lookup | 107; 491 | 99; **1,048** | | 189; 481 |
+| And then: the pack; the twin; claims; keys | 374; 277; 362; 100 | **1,082**; 209; 228; 87 | | 590; 316; 38; 69 |
+| Committing | 5,553 | 556 | | 990 |
+| Of that, in turn: R19's answers; the log; the decision | 641; 112; 429 | 83; 106; 329 | | 152; 208; 575 |
+| And building the records | 4,371 | 38 | | 55 |
+
+The old build's second night gives no figures, since a generator writes its record only after a night. Its restores were not compared. A backup that raced two nodes is counted at both.
+
+**No few nodes set the pace any more.** The worst entry node had 5% of the waiting in night 2, and the worst four 14%, against 34% on the first set. Building records has gone from a first night.
+
+**The night is still fifty times its limit, and the machines still mostly wait.** These stand in the way, the largest first:
+
+1. **Every step is slow, most likely for want of a processor.** A round of the log takes 200 ms and a decision 575, where the network needs 2 and 25. Some thread waits for a core 38% of the time on a host that is 39% idle.
+   The worst entry nodes' hosts are 20 to 30% idle, other tenants take a sixth, and the tunnels are in every call. A backup costs the nodes 12 ms here against about 4 on one machine, and that gap has not been profiled.
+2. **Demotion now flaps.** The nodes logged 2,334 demotions, 380 changes of members and 52 hand-overs, against 9, 26 and 1 in the old build's shorter run. 41 nodes were demoted before any backup had begun.
+   Each demotion hangs up on the node's clients. Every one of night 1's slowest 1% had repeated a call, and 69% were in one cell whose entry nodes were demoted by turns. [An earlier attempt](full-stand-in.md#the-second-visit) failed alike.
+   It is not known whether demotion gains more than it costs here: no run had only that switched off.
+3. **A first night's lookups and packs** take twice and three times as long as before, now that more backups reach them at once.
+
+**Night 3 failed.** Twelve generators ended with exit 5 or 6 in an erasure, each after a node had hung up on it. No backup failed. The other eight finished, and found their listings and 898,560 restores right.
+Cleanup left 195 duplicates among 65 million chunks. A client counted the time that a node had worked on its call against its patience, so two hang-ups ended any slow command.
+It no longer does, which a test in simulated time shows. That has not run at this size.
