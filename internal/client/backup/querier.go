@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/lockvault/lockvault/internal/formats/tree"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
@@ -76,11 +77,25 @@ func (q *querier) dispatch() {
 		turns = append(turns, q.packed)
 	}
 	q.running.Go(func() {
-		q.splitter.query(groups)
+		q.query(groups)
 		q.foundAll.Store(!slices.ContainsFunc(groups, func(g *group) bool { return len(g.wants) > 0 }))
 		q.budget.excuse(-excused)
 		q.pack(groups, turns)
 	})
+}
+
+// query leaves in the groups what is to be sent. The next backup reads the tree's other chunks too, so it caches those.
+func (q *querier) query(groups []*group) {
+	var nodes []want
+	for i := 0; q.cached && i < len(groups); i++ {
+		nodes = append(nodes, groups[i].wants...)
+	}
+	q.splitter.query(groups)
+	for _, w := range nodes {
+		if w.isStored() && !tree.IsFragmentList(w.bytes) {
+			q.run.Cache.Put(w.Key.ID(), q.run.Codec.Seal(nil, &w.Key, w.bytes))
+		}
+	}
 }
 
 // pack seals what is left in the groups, and adds it to the puts.

@@ -88,3 +88,20 @@ func TestR30_ASaveOfSeveralNodesIsCountedAsAnUploadWouldBe(t *testing.T) {
 		night(uint64(len(m.files)), true)
 	})
 }
+
+// The cluster also has a first backup's nodes when its last put has lost a race for one chunk.
+func TestATreeThatTheClusterHadAlreadyIsCachedForTheNextSave(t *testing.T) {
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
+		m, clone := newMachine(c.Steered, 1), newMachine(c.Steered, 1)
+		clone.source = "clone"
+		for range 5000 { // more chunks than a Save takes
+			m.add(m.random.Uint64())
+		}
+		clone.files = m.files
+		m.night()
+		clone.night()
+		clone.edit(clone.some(3))
+		counts := newMeter(c.Steered).during(func() { clone.night() })
+		require.Zero(t, counts[uploads]+counts[shardReads])
+	})
+}
