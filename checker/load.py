@@ -29,6 +29,8 @@ def start_cluster(run: Run) -> None:
         run.record.note("daily-limit", backups=ERASURES_PER_DAY)
     if args.catalog_cells:
         flags += ["--catalog-cells", str(args.catalog_cells)]
+    if not args.usual_upkeep and "--eager-upkeep" in run.cluster.dev("up", "--help"):  # earlier releases lack it
+        flags.append("--eager-upkeep")
     run.cluster.dev("up", *flags)
     if args.mounts:
         mounts.give_each_node_a_disk(run)

@@ -1,7 +1,5 @@
 # Refsets as differences
 
-**This is not in the product yet.** It is kept as [a patch](trials/refsets-as-differences.patch), which needs `go generate .`, and has had no recorded check.
-
 ## The problem
 
 Every replica stored each backup's whole refset. For an aged machine that is 0.5 to 1.3 MB a night, and so 1.3 to 3.3 TB

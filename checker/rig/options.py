@@ -20,6 +20,7 @@ def parse() -> argparse.Namespace:
     add("--chunk-size", default="64KiB", help="as for dev up")
     add("--wan-rtt", default="10ms", help="as for dev up")
     add("--cleanup-interval", default="2s", help="as for dev up")
+    add("--usual-upkeep", action="store_true", help="leave out dev up's --eager-upkeep, so small refsets stay whole")
     add("--key-dir", action="store_true", help="keep the keys outside the data folders, so that they outlive a disk")
 
     add = parser.add_argument_group("the faults").add_argument

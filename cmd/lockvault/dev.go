@@ -125,6 +125,7 @@ func (d *devApp) up() *cobra.Command {
 	flags.Var((*human.Duration)(&settings.CleanupInterval), "cleanup-interval", "how often cleanup starts by itself (default 10m)")
 	flags.Var((*human.Duration)(&settings.PolicyDelay), "policy-delay", "how long a policy change can be undone (default 3d)")
 	flags.Uint16Var(&settings.ErasuresPerDay, "erasures-per-day", 0, "erasures beyond this `NUMBER` in a day need a second officer (default 100)")
+	flags.BoolVar(&settings.EagerUpkeep, "eager-upkeep", false, "for tests: treat the smallest backups' lists of chunks as those of large ones")
 	flags.Var(&capacity, "capacity", "the `SIZE` of each node's disk (default: all that is free)")
 	flags.Var(&rtt, "wan-rtt", "add this to the round trip between the sites")
 	command.RunE = func(command *cobra.Command, _ []string) error {

@@ -24,7 +24,8 @@ var (
 	errPatch   = vault.Errorf(vault.Stale, "a refset's patch does not fit the parent's refset")
 )
 
-func checksum(parts [][]byte) (sum uint32) {
+// Checksum tells whether some parts are those that a patch or a difference was made for.
+func Checksum(parts [][]byte) (sum uint32) {
 	for _, part := range parts {
 		sum = crc32.Update(sum, castagnoli, part)
 	}
@@ -71,7 +72,7 @@ func entryLength(raw []byte) int {
 
 // Diff returns a patch from one set's parts to another's, or nil if it would be longer than limit.
 func Diff(from, to [][]byte, limit int) []byte {
-	patch := binary.BigEndian.AppendUint32([]byte{patchVersion}, checksum(to))
+	patch := binary.BigEndian.AppendUint32([]byte{patchVersion}, Checksum(to))
 	old := cursor{parts: from}
 	old.advance()
 	for _, raw := range to {
@@ -150,7 +151,7 @@ func Patch(from [][]byte, patch []byte) (parts [][]byte, err error) {
 		last := &parts[len(parts)-1]
 		*last = append(*last, source[:step>>2]...)
 	}
-	if checksum(parts) != binary.BigEndian.Uint32(patch[1:]) {
+	if Checksum(parts) != binary.BigEndian.Uint32(patch[1:]) {
 		return nil, errPatch
 	}
 	return parts, nil

@@ -57,7 +57,7 @@ type applicant struct {
 	upload *Upload
 	// commit has the record, and the conditions under which its gateway has judged it.
 	commit *Commit
-	// parts is the encoded refset.
+	// parts is the encoded refset, or a link.
 	parts [][]byte
 }
 
@@ -151,7 +151,7 @@ func (m *machine) checkKeyHolders(a *applicant) error {
 
 func (m *machine) checkNoLoss(a *applicant) error {
 	switch {
-	case !packdir.ReachesLoss(m, a.parts...):
+	case packdir.ListedLosses(m) == 0 || !packdir.ReachesLoss(m, wholeRefs(m, a.parts)...):
 		return nil
 	case a.way == byUnparking:
 		return vault.Errorf(vault.Damaged, "parked backup %s has lost some of its chunks", a.upload.ID())

@@ -1168,7 +1168,9 @@ type Parts struct {
 	// In their place, for a commit: a patch to the refset of the upload's parent.
 	Patch []byte `protobuf:"bytes,4,opt,name=patch,proto3" json:"patch,omitempty"`
 	// Level 4: the parts that come between the staged ones and the last.
-	Ahead         [][]byte `protobuf:"bytes,2100,rep,name=ahead,proto3" json:"ahead,omitempty"`
+	Ahead [][]byte `protobuf:"bytes,2100,rep,name=ahead,proto3" json:"ahead,omitempty"`
+	// Level 4, for a commit. If it has only its base, the parts are the pieces of its bytes.
+	Difference    *Difference `protobuf:"bytes,2900,opt,name=difference,proto3" json:"difference,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1238,6 +1240,66 @@ func (x *Parts) GetAhead() [][]byte {
 	return nil
 }
 
+func (x *Parts) GetDifference() *Difference {
+	if x != nil {
+		return x.Difference
+	}
+	return nil
+}
+
+// Difference is a refset as a difference from another backup's.
+type Difference struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Base          []byte                 `protobuf:"bytes,1,opt,name=base,proto3" json:"base,omitempty"`
+	Encoded       []byte                 `protobuf:"bytes,2,opt,name=encoded,proto3" json:"encoded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Difference) Reset() {
+	*x = Difference{}
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Difference) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Difference) ProtoMessage() {}
+
+func (x *Difference) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Difference.ProtoReflect.Descriptor instead.
+func (*Difference) Descriptor() ([]byte, []int) {
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Difference) GetBase() []byte {
+	if x != nil {
+		return x.Base
+	}
+	return nil
+}
+
+func (x *Difference) GetEncoded() []byte {
+	if x != nil {
+		return x.Encoded
+	}
+	return nil
+}
+
 // Stage holds one part of a refset that is too large for one command.
 type Stage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1250,7 +1312,7 @@ type Stage struct {
 
 func (x *Stage) Reset() {
 	*x = Stage{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[8]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1262,7 +1324,7 @@ func (x *Stage) String() string {
 func (*Stage) ProtoMessage() {}
 
 func (x *Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[8]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1275,7 +1337,7 @@ func (x *Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stage.ProtoReflect.Descriptor instead.
 func (*Stage) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{8}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Stage) GetNonce() uint64 {
@@ -1310,7 +1372,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[9]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1322,7 +1384,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[9]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1335,7 +1397,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{9}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Checkpoint) GetNumber() uint32 {
@@ -1375,7 +1437,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[10]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1387,7 +1449,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[10]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1400,7 +1462,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{10}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Commit) GetBackup() *Backup {
@@ -1478,7 +1540,7 @@ type BucketChanged struct {
 
 func (x *BucketChanged) Reset() {
 	*x = BucketChanged{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[11]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1490,7 +1552,7 @@ func (x *BucketChanged) String() string {
 func (*BucketChanged) ProtoMessage() {}
 
 func (x *BucketChanged) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[11]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1503,7 +1565,7 @@ func (x *BucketChanged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketChanged.ProtoReflect.Descriptor instead.
 func (*BucketChanged) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{11}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BucketChanged) GetSource() string {
@@ -1531,7 +1593,7 @@ type Measured struct {
 
 func (x *Measured) Reset() {
 	*x = Measured{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[12]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1543,7 +1605,7 @@ func (x *Measured) String() string {
 func (*Measured) ProtoMessage() {}
 
 func (x *Measured) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[12]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1556,7 +1618,7 @@ func (x *Measured) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Measured.ProtoReflect.Descriptor instead.
 func (*Measured) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{12}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Measured) GetSource() string {
@@ -1585,7 +1647,7 @@ type Measurement struct {
 
 func (x *Measurement) Reset() {
 	*x = Measurement{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[13]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1597,7 +1659,7 @@ func (x *Measurement) String() string {
 func (*Measurement) ProtoMessage() {}
 
 func (x *Measurement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[13]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1610,7 +1672,7 @@ func (x *Measurement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Measurement.ProtoReflect.Descriptor instead.
 func (*Measurement) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{13}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Measurement) GetPosition() []byte {
@@ -1649,7 +1711,7 @@ type Once struct {
 
 func (x *Once) Reset() {
 	*x = Once{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[14]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1661,7 +1723,7 @@ func (x *Once) String() string {
 func (*Once) ProtoMessage() {}
 
 func (x *Once) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[14]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1674,7 +1736,7 @@ func (x *Once) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Once.ProtoReflect.Descriptor instead.
 func (*Once) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{14}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Once) GetMembers() []byte {
@@ -1714,7 +1776,7 @@ type OpenGroup struct {
 
 func (x *OpenGroup) Reset() {
 	*x = OpenGroup{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[15]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1726,7 +1788,7 @@ func (x *OpenGroup) String() string {
 func (*OpenGroup) ProtoMessage() {}
 
 func (x *OpenGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[15]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1739,7 +1801,7 @@ func (x *OpenGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenGroup.ProtoReflect.Descriptor instead.
 func (*OpenGroup) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{15}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *OpenGroup) GetNode() uint32 {
@@ -1781,7 +1843,7 @@ type CutOff struct {
 
 func (x *CutOff) Reset() {
 	*x = CutOff{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[16]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1793,7 +1855,7 @@ func (x *CutOff) String() string {
 func (*CutOff) ProtoMessage() {}
 
 func (x *CutOff) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[16]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1806,7 +1868,7 @@ func (x *CutOff) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutOff.ProtoReflect.Descriptor instead.
 func (*CutOff) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{16}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CutOff) GetToken() uint64 {
@@ -1829,7 +1891,7 @@ type GroupMember struct {
 
 func (x *GroupMember) Reset() {
 	*x = GroupMember{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[17]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1841,7 +1903,7 @@ func (x *GroupMember) String() string {
 func (*GroupMember) ProtoMessage() {}
 
 func (x *GroupMember) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[17]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1854,7 +1916,7 @@ func (x *GroupMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupMember.ProtoReflect.Descriptor instead.
 func (*GroupMember) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{17}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GroupMember) GetId() []byte {
@@ -1895,7 +1957,7 @@ type CommitGroup struct {
 
 func (x *CommitGroup) Reset() {
 	*x = CommitGroup{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[18]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1907,7 +1969,7 @@ func (x *CommitGroup) String() string {
 func (*CommitGroup) ProtoMessage() {}
 
 func (x *CommitGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[18]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1920,7 +1982,7 @@ func (x *CommitGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitGroup.ProtoReflect.Descriptor instead.
 func (*CommitGroup) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{18}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CommitGroup) GetMembers() []*GroupCommit {
@@ -1941,7 +2003,7 @@ type GroupCommit struct {
 
 func (x *GroupCommit) Reset() {
 	*x = GroupCommit{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[19]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1953,7 +2015,7 @@ func (x *GroupCommit) String() string {
 func (*GroupCommit) ProtoMessage() {}
 
 func (x *GroupCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[19]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1966,7 +2028,7 @@ func (x *GroupCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupCommit.ProtoReflect.Descriptor instead.
 func (*GroupCommit) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{19}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GroupCommit) GetPlace() uint32 {
@@ -1994,7 +2056,7 @@ type Refusals struct {
 
 func (x *Refusals) Reset() {
 	*x = Refusals{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[20]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2006,7 +2068,7 @@ func (x *Refusals) String() string {
 func (*Refusals) ProtoMessage() {}
 
 func (x *Refusals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[20]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2019,7 +2081,7 @@ func (x *Refusals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusals.ProtoReflect.Descriptor instead.
 func (*Refusals) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{20}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Refusals) GetMembers() []uint32 {
@@ -2049,7 +2111,7 @@ type Refuse struct {
 
 func (x *Refuse) Reset() {
 	*x = Refuse{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[21]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2061,7 +2123,7 @@ func (x *Refuse) String() string {
 func (*Refuse) ProtoMessage() {}
 
 func (x *Refuse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[21]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2074,7 +2136,7 @@ func (x *Refuse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refuse.ProtoReflect.Descriptor instead.
 func (*Refuse) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{21}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Refuse) GetIntent() *Intent {
@@ -2121,7 +2183,7 @@ type Decide struct {
 
 func (x *Decide) Reset() {
 	*x = Decide{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[22]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2133,7 +2195,7 @@ func (x *Decide) String() string {
 func (*Decide) ProtoMessage() {}
 
 func (x *Decide) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[22]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2146,7 +2208,7 @@ func (x *Decide) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decide.ProtoReflect.Descriptor instead.
 func (*Decide) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{22}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Decide) GetIntent() *Intent {
@@ -2206,17 +2268,19 @@ func (x *Decide) GetStanding() *Backup {
 }
 
 type GroupDecide struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Backup        *Backup                `protobuf:"bytes,2,opt,name=backup,proto3" json:"backup,omitempty"`
-	Refs          [][]byte               `protobuf:"bytes,3,rep,name=refs,proto3" json:"refs,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Id     []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Backup *Backup                `protobuf:"bytes,2,opt,name=backup,proto3" json:"backup,omitempty"`
+	Refs   [][]byte               `protobuf:"bytes,3,rep,name=refs,proto3" json:"refs,omitempty"`
+	// Level 4: in place of refs.
+	Difference    *Difference `protobuf:"bytes,2900,opt,name=difference,proto3" json:"difference,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupDecide) Reset() {
 	*x = GroupDecide{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[23]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2228,7 +2292,7 @@ func (x *GroupDecide) String() string {
 func (*GroupDecide) ProtoMessage() {}
 
 func (x *GroupDecide) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[23]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2241,7 +2305,7 @@ func (x *GroupDecide) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupDecide.ProtoReflect.Descriptor instead.
 func (*GroupDecide) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{23}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GroupDecide) GetId() []byte {
@@ -2261,6 +2325,13 @@ func (x *GroupDecide) GetBackup() *Backup {
 func (x *GroupDecide) GetRefs() [][]byte {
 	if x != nil {
 		return x.Refs
+	}
+	return nil
+}
+
+func (x *GroupDecide) GetDifference() *Difference {
+	if x != nil {
+		return x.Difference
 	}
 	return nil
 }
@@ -2287,7 +2358,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[24]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2299,7 +2370,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[24]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2312,7 +2383,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{24}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Decision) GetSequence() uint64 {
@@ -2380,7 +2451,7 @@ type Shredded struct {
 
 func (x *Shredded) Reset() {
 	*x = Shredded{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[25]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2392,7 +2463,7 @@ func (x *Shredded) String() string {
 func (*Shredded) ProtoMessage() {}
 
 func (x *Shredded) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[25]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2405,7 +2476,7 @@ func (x *Shredded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shredded.ProtoReflect.Descriptor instead.
 func (*Shredded) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{25}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{26}
 }
 
 // Finish records that both sites have.
@@ -2417,7 +2488,7 @@ type Finish struct {
 
 func (x *Finish) Reset() {
 	*x = Finish{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[26]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2429,7 +2500,7 @@ func (x *Finish) String() string {
 func (*Finish) ProtoMessage() {}
 
 func (x *Finish) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[26]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2442,7 +2513,7 @@ func (x *Finish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finish.ProtoReflect.Descriptor instead.
 func (*Finish) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{26}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{27}
 }
 
 // Revise changes what only this site knows of a backup, if its revision is still the one named.
@@ -2462,7 +2533,7 @@ type Revise struct {
 
 func (x *Revise) Reset() {
 	*x = Revise{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[27]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2474,7 +2545,7 @@ func (x *Revise) String() string {
 func (*Revise) ProtoMessage() {}
 
 func (x *Revise) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[27]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2487,7 +2558,7 @@ func (x *Revise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revise.ProtoReflect.Descriptor instead.
 func (*Revise) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{27}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Revise) GetRevision() uint64 {
@@ -2593,7 +2664,7 @@ type Tick struct {
 
 func (x *Tick) Reset() {
 	*x = Tick{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[28]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2605,7 +2676,7 @@ func (x *Tick) String() string {
 func (*Tick) ProtoMessage() {}
 
 func (x *Tick) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[28]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2618,7 +2689,7 @@ func (x *Tick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tick.ProtoReflect.Descriptor instead.
 func (*Tick) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{28}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Tick) GetTerm() uint64 {
@@ -2699,7 +2770,7 @@ type Note struct {
 
 func (x *Note) Reset() {
 	*x = Note{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[29]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2711,7 +2782,7 @@ func (x *Note) String() string {
 func (*Note) ProtoMessage() {}
 
 func (x *Note) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[29]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2724,7 +2795,7 @@ func (x *Note) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Note.ProtoReflect.Descriptor instead.
 func (*Note) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{29}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Note) GetNonce() uint64 {
@@ -2766,7 +2837,7 @@ type Ration struct {
 
 func (x *Ration) Reset() {
 	*x = Ration{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[30]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2778,7 +2849,7 @@ func (x *Ration) String() string {
 func (*Ration) ProtoMessage() {}
 
 func (x *Ration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[30]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2791,7 +2862,7 @@ func (x *Ration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ration.ProtoReflect.Descriptor instead.
 func (*Ration) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{30}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Ration) GetSource() string {
@@ -2824,7 +2895,7 @@ type Mirror struct {
 
 func (x *Mirror) Reset() {
 	*x = Mirror{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[31]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2836,7 +2907,7 @@ func (x *Mirror) String() string {
 func (*Mirror) ProtoMessage() {}
 
 func (x *Mirror) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[31]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2849,7 +2920,7 @@ func (x *Mirror) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mirror.ProtoReflect.Descriptor instead.
 func (*Mirror) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{31}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Mirror) GetEntries() [][]byte {
@@ -2891,7 +2962,7 @@ type Copied struct {
 
 func (x *Copied) Reset() {
 	*x = Copied{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[32]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2903,7 +2974,7 @@ func (x *Copied) String() string {
 func (*Copied) ProtoMessage() {}
 
 func (x *Copied) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[32]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2916,7 +2987,7 @@ func (x *Copied) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copied.ProtoReflect.Descriptor instead.
 func (*Copied) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{32}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Copied) GetEntries() uint64 {
@@ -2968,7 +3039,7 @@ type Adopt struct {
 
 func (x *Adopt) Reset() {
 	*x = Adopt{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[33]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2980,7 +3051,7 @@ func (x *Adopt) String() string {
 func (*Adopt) ProtoMessage() {}
 
 func (x *Adopt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[33]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2993,7 +3064,7 @@ func (x *Adopt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Adopt.ProtoReflect.Descriptor instead.
 func (*Adopt) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{33}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Adopt) GetBackup() *Backup {
@@ -3105,7 +3176,7 @@ type Settled struct {
 
 func (x *Settled) Reset() {
 	*x = Settled{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[34]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3117,7 +3188,7 @@ func (x *Settled) String() string {
 func (*Settled) ProtoMessage() {}
 
 func (x *Settled) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[34]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3130,7 +3201,7 @@ func (x *Settled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settled.ProtoReflect.Descriptor instead.
 func (*Settled) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{34}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Settled) GetCommitted() []byte {
@@ -3160,7 +3231,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[35]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3172,7 +3243,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[35]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3185,7 +3256,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{35}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Release) GetCounts() bool {
@@ -3218,7 +3289,7 @@ type GoAlone struct {
 
 func (x *GoAlone) Reset() {
 	*x = GoAlone{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[36]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3230,7 +3301,7 @@ func (x *GoAlone) String() string {
 func (*GoAlone) ProtoMessage() {}
 
 func (x *GoAlone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[36]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3243,7 +3314,7 @@ func (x *GoAlone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GoAlone.ProtoReflect.Descriptor instead.
 func (*GoAlone) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{36}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{37}
 }
 
 // Expect opens an upload for a parked backup, and makes all of its refs roots. Its result is the Upload.
@@ -3257,7 +3328,7 @@ type Expect struct {
 
 func (x *Expect) Reset() {
 	*x = Expect{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[37]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3269,7 +3340,7 @@ func (x *Expect) String() string {
 func (*Expect) ProtoMessage() {}
 
 func (x *Expect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[37]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3282,7 +3353,7 @@ func (x *Expect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expect.ProtoReflect.Descriptor instead.
 func (*Expect) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{37}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Expect) GetSource() string {
@@ -3314,7 +3385,7 @@ type Unpark struct {
 
 func (x *Unpark) Reset() {
 	*x = Unpark{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[38]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3326,7 +3397,7 @@ func (x *Unpark) String() string {
 func (*Unpark) ProtoMessage() {}
 
 func (x *Unpark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[38]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3339,7 +3410,7 @@ func (x *Unpark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unpark.ProtoReflect.Descriptor instead.
 func (*Unpark) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{38}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Unpark) GetDate() int64 {
@@ -3388,7 +3459,7 @@ type Clocks struct {
 
 func (x *Clocks) Reset() {
 	*x = Clocks{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[39]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3400,7 +3471,7 @@ func (x *Clocks) String() string {
 func (*Clocks) ProtoMessage() {}
 
 func (x *Clocks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[39]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3413,7 +3484,7 @@ func (x *Clocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clocks.ProtoReflect.Descriptor instead.
 func (*Clocks) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{39}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Clocks) GetMaxSkew() int64 {
@@ -3441,7 +3512,7 @@ type DropParked struct {
 
 func (x *DropParked) Reset() {
 	*x = DropParked{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[40]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3453,7 +3524,7 @@ func (x *DropParked) String() string {
 func (*DropParked) ProtoMessage() {}
 
 func (x *DropParked) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[40]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3466,7 +3537,7 @@ func (x *DropParked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropParked.ProtoReflect.Descriptor instead.
 func (*DropParked) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{40}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *DropParked) GetAborted() *audit.Event {
@@ -3560,13 +3631,20 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\x05Touch\x12$\n" +
 	"\rparent_erased\x18\xc8\x01 \x01(\bR\fparentErased\"!\n" +
 	"\x05Abort\x12\x18\n" +
-	"\asilence\x18\x01 \x01(\x03R\asilence\"v\n" +
+	"\asilence\x18\x01 \x01(\x03R\asilence\"\xb6\x01\n" +
 	"\x05Parts\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x16\n" +
 	"\x06staged\x18\x02 \x01(\rR\x06staged\x12\x12\n" +
 	"\x04last\x18\x03 \x01(\fR\x04last\x12\x14\n" +
 	"\x05patch\x18\x04 \x01(\fR\x05patch\x12\x15\n" +
-	"\x05ahead\x18\xb4\x10 \x03(\fR\x05ahead\"E\n" +
+	"\x05ahead\x18\xb4\x10 \x03(\fR\x05ahead\x12>\n" +
+	"\n" +
+	"difference\x18\xd4\x16 \x01(\v2\x1d.lockvault.catalog.DifferenceR\n" +
+	"difference\":\n" +
+	"\n" +
+	"Difference\x12\x12\n" +
+	"\x04base\x18\x01 \x01(\fR\x04base\x12\x18\n" +
+	"\aencoded\x18\x02 \x01(\fR\aencoded\"E\n" +
 	"\x05Stage\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04part\x18\x02 \x01(\rR\x04part\x12\x12\n" +
@@ -3634,11 +3712,14 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\n" +
 	"home_lacks\x18\x06 \x01(\bR\thomeLacks\x12\x12\n" +
 	"\x04name\x18n \x01(\x06R\x04name\x125\n" +
-	"\bstanding\x18o \x01(\v2\x19.lockvault.catalog.BackupR\bstanding\"d\n" +
+	"\bstanding\x18o \x01(\v2\x19.lockvault.catalog.BackupR\bstanding\"\xa4\x01\n" +
 	"\vGroupDecide\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x121\n" +
 	"\x06backup\x18\x02 \x01(\v2\x19.lockvault.catalog.BackupR\x06backup\x12\x12\n" +
-	"\x04refs\x18\x03 \x03(\fR\x04refs\"\xa0\x02\n" +
+	"\x04refs\x18\x03 \x03(\fR\x04refs\x12>\n" +
+	"\n" +
+	"difference\x18\xd4\x16 \x01(\v2\x1d.lockvault.catalog.DifferenceR\n" +
+	"difference\"\xa0\x02\n" +
 	"\bDecision\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x124\n" +
 	"\arefusal\x18\x02 \x01(\v2\x1a.lockvault.catalog.RefusalR\arefusal\x12\x14\n" +
@@ -3738,7 +3819,7 @@ func file_internal_log_catalog_commands_proto_rawDescGZIP() []byte {
 	return file_internal_log_catalog_commands_proto_rawDescData
 }
 
-var file_internal_log_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_internal_log_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_internal_log_catalog_commands_proto_goTypes = []any{
 	(*Command)(nil),       // 0: lockvault.catalog.Command
 	(*Batch)(nil),         // 1: lockvault.catalog.Batch
@@ -3748,141 +3829,144 @@ var file_internal_log_catalog_commands_proto_goTypes = []any{
 	(*Touch)(nil),         // 5: lockvault.catalog.Touch
 	(*Abort)(nil),         // 6: lockvault.catalog.Abort
 	(*Parts)(nil),         // 7: lockvault.catalog.Parts
-	(*Stage)(nil),         // 8: lockvault.catalog.Stage
-	(*Checkpoint)(nil),    // 9: lockvault.catalog.Checkpoint
-	(*Commit)(nil),        // 10: lockvault.catalog.Commit
-	(*BucketChanged)(nil), // 11: lockvault.catalog.BucketChanged
-	(*Measured)(nil),      // 12: lockvault.catalog.Measured
-	(*Measurement)(nil),   // 13: lockvault.catalog.Measurement
-	(*Once)(nil),          // 14: lockvault.catalog.Once
-	(*OpenGroup)(nil),     // 15: lockvault.catalog.OpenGroup
-	(*CutOff)(nil),        // 16: lockvault.catalog.CutOff
-	(*GroupMember)(nil),   // 17: lockvault.catalog.GroupMember
-	(*CommitGroup)(nil),   // 18: lockvault.catalog.CommitGroup
-	(*GroupCommit)(nil),   // 19: lockvault.catalog.GroupCommit
-	(*Refusals)(nil),      // 20: lockvault.catalog.Refusals
-	(*Refuse)(nil),        // 21: lockvault.catalog.Refuse
-	(*Decide)(nil),        // 22: lockvault.catalog.Decide
-	(*GroupDecide)(nil),   // 23: lockvault.catalog.GroupDecide
-	(*Decision)(nil),      // 24: lockvault.catalog.Decision
-	(*Shredded)(nil),      // 25: lockvault.catalog.Shredded
-	(*Finish)(nil),        // 26: lockvault.catalog.Finish
-	(*Revise)(nil),        // 27: lockvault.catalog.Revise
-	(*Tick)(nil),          // 28: lockvault.catalog.Tick
-	(*Note)(nil),          // 29: lockvault.catalog.Note
-	(*Ration)(nil),        // 30: lockvault.catalog.Ration
-	(*Mirror)(nil),        // 31: lockvault.catalog.Mirror
-	(*Copied)(nil),        // 32: lockvault.catalog.Copied
-	(*Adopt)(nil),         // 33: lockvault.catalog.Adopt
-	(*Settled)(nil),       // 34: lockvault.catalog.Settled
-	(*Release)(nil),       // 35: lockvault.catalog.Release
-	(*GoAlone)(nil),       // 36: lockvault.catalog.GoAlone
-	(*Expect)(nil),        // 37: lockvault.catalog.Expect
-	(*Unpark)(nil),        // 38: lockvault.catalog.Unpark
-	(*Clocks)(nil),        // 39: lockvault.catalog.Clocks
-	(*DropParked)(nil),    // 40: lockvault.catalog.DropParked
-	(*api.Ticket)(nil),    // 41: lockvault.api.Ticket
-	(*Intent)(nil),        // 42: lockvault.catalog.Intent
-	(*Upload)(nil),        // 43: lockvault.catalog.Upload
-	(*Bucket)(nil),        // 44: lockvault.catalog.Bucket
-	(*SourceHolds)(nil),   // 45: lockvault.catalog.SourceHolds
-	(*audit.Event)(nil),   // 46: lockvault.audit.Event
-	(*LoneHold)(nil),      // 47: lockvault.catalog.LoneHold
-	(*LoneHolds)(nil),     // 48: lockvault.catalog.LoneHolds
-	(*Identity)(nil),      // 49: lockvault.catalog.Identity
-	(*Backup)(nil),        // 50: lockvault.catalog.Backup
-	(*Size)(nil),          // 51: lockvault.catalog.Size
-	(*Refusal)(nil),       // 52: lockvault.catalog.Refusal
-	(*History)(nil),       // 53: lockvault.catalog.History
-	(*Wrap)(nil),          // 54: lockvault.catalog.Wrap
-	(*audit.Seal)(nil),    // 55: lockvault.audit.Seal
+	(*Difference)(nil),    // 8: lockvault.catalog.Difference
+	(*Stage)(nil),         // 9: lockvault.catalog.Stage
+	(*Checkpoint)(nil),    // 10: lockvault.catalog.Checkpoint
+	(*Commit)(nil),        // 11: lockvault.catalog.Commit
+	(*BucketChanged)(nil), // 12: lockvault.catalog.BucketChanged
+	(*Measured)(nil),      // 13: lockvault.catalog.Measured
+	(*Measurement)(nil),   // 14: lockvault.catalog.Measurement
+	(*Once)(nil),          // 15: lockvault.catalog.Once
+	(*OpenGroup)(nil),     // 16: lockvault.catalog.OpenGroup
+	(*CutOff)(nil),        // 17: lockvault.catalog.CutOff
+	(*GroupMember)(nil),   // 18: lockvault.catalog.GroupMember
+	(*CommitGroup)(nil),   // 19: lockvault.catalog.CommitGroup
+	(*GroupCommit)(nil),   // 20: lockvault.catalog.GroupCommit
+	(*Refusals)(nil),      // 21: lockvault.catalog.Refusals
+	(*Refuse)(nil),        // 22: lockvault.catalog.Refuse
+	(*Decide)(nil),        // 23: lockvault.catalog.Decide
+	(*GroupDecide)(nil),   // 24: lockvault.catalog.GroupDecide
+	(*Decision)(nil),      // 25: lockvault.catalog.Decision
+	(*Shredded)(nil),      // 26: lockvault.catalog.Shredded
+	(*Finish)(nil),        // 27: lockvault.catalog.Finish
+	(*Revise)(nil),        // 28: lockvault.catalog.Revise
+	(*Tick)(nil),          // 29: lockvault.catalog.Tick
+	(*Note)(nil),          // 30: lockvault.catalog.Note
+	(*Ration)(nil),        // 31: lockvault.catalog.Ration
+	(*Mirror)(nil),        // 32: lockvault.catalog.Mirror
+	(*Copied)(nil),        // 33: lockvault.catalog.Copied
+	(*Adopt)(nil),         // 34: lockvault.catalog.Adopt
+	(*Settled)(nil),       // 35: lockvault.catalog.Settled
+	(*Release)(nil),       // 36: lockvault.catalog.Release
+	(*GoAlone)(nil),       // 37: lockvault.catalog.GoAlone
+	(*Expect)(nil),        // 38: lockvault.catalog.Expect
+	(*Unpark)(nil),        // 39: lockvault.catalog.Unpark
+	(*Clocks)(nil),        // 40: lockvault.catalog.Clocks
+	(*DropParked)(nil),    // 41: lockvault.catalog.DropParked
+	(*api.Ticket)(nil),    // 42: lockvault.api.Ticket
+	(*Intent)(nil),        // 43: lockvault.catalog.Intent
+	(*Upload)(nil),        // 44: lockvault.catalog.Upload
+	(*Bucket)(nil),        // 45: lockvault.catalog.Bucket
+	(*SourceHolds)(nil),   // 46: lockvault.catalog.SourceHolds
+	(*audit.Event)(nil),   // 47: lockvault.audit.Event
+	(*LoneHold)(nil),      // 48: lockvault.catalog.LoneHold
+	(*LoneHolds)(nil),     // 49: lockvault.catalog.LoneHolds
+	(*Identity)(nil),      // 50: lockvault.catalog.Identity
+	(*Backup)(nil),        // 51: lockvault.catalog.Backup
+	(*Size)(nil),          // 52: lockvault.catalog.Size
+	(*Refusal)(nil),       // 53: lockvault.catalog.Refusal
+	(*History)(nil),       // 54: lockvault.catalog.History
+	(*Wrap)(nil),          // 55: lockvault.catalog.Wrap
+	(*audit.Seal)(nil),    // 56: lockvault.audit.Seal
 }
 var file_internal_log_catalog_commands_proto_depIdxs = []int32{
-	41, // 0: lockvault.catalog.Command.ticket:type_name -> lockvault.api.Ticket
+	42, // 0: lockvault.catalog.Command.ticket:type_name -> lockvault.api.Ticket
 	1,  // 1: lockvault.catalog.Command.batch:type_name -> lockvault.catalog.Batch
 	4,  // 2: lockvault.catalog.Command.begin:type_name -> lockvault.catalog.Begin
 	5,  // 3: lockvault.catalog.Command.touch:type_name -> lockvault.catalog.Touch
 	6,  // 4: lockvault.catalog.Command.abort:type_name -> lockvault.catalog.Abort
-	10, // 5: lockvault.catalog.Command.commit:type_name -> lockvault.catalog.Commit
-	42, // 6: lockvault.catalog.Command.intend:type_name -> lockvault.catalog.Intent
-	21, // 7: lockvault.catalog.Command.refuse:type_name -> lockvault.catalog.Refuse
-	24, // 8: lockvault.catalog.Command.settle:type_name -> lockvault.catalog.Decision
-	26, // 9: lockvault.catalog.Command.finish:type_name -> lockvault.catalog.Finish
-	18, // 10: lockvault.catalog.Command.commit_group:type_name -> lockvault.catalog.CommitGroup
-	43, // 11: lockvault.catalog.Command.join:type_name -> lockvault.catalog.Upload
-	44, // 12: lockvault.catalog.Command.reserve_name:type_name -> lockvault.catalog.Bucket
-	22, // 13: lockvault.catalog.Command.decide:type_name -> lockvault.catalog.Decide
-	8,  // 14: lockvault.catalog.Command.stage:type_name -> lockvault.catalog.Stage
-	9,  // 15: lockvault.catalog.Command.checkpoint:type_name -> lockvault.catalog.Checkpoint
-	25, // 16: lockvault.catalog.Command.shredded:type_name -> lockvault.catalog.Shredded
-	27, // 17: lockvault.catalog.Command.revise:type_name -> lockvault.catalog.Revise
-	28, // 18: lockvault.catalog.Command.tick:type_name -> lockvault.catalog.Tick
-	29, // 19: lockvault.catalog.Command.note:type_name -> lockvault.catalog.Note
-	31, // 20: lockvault.catalog.Command.mirror:type_name -> lockvault.catalog.Mirror
-	15, // 21: lockvault.catalog.Command.open_group:type_name -> lockvault.catalog.OpenGroup
-	16, // 22: lockvault.catalog.Command.cut_off:type_name -> lockvault.catalog.CutOff
-	32, // 23: lockvault.catalog.Command.trail_copied:type_name -> lockvault.catalog.Copied
-	45, // 24: lockvault.catalog.Command.source_holds:type_name -> lockvault.catalog.SourceHolds
-	12, // 25: lockvault.catalog.Command.measured:type_name -> lockvault.catalog.Measured
-	11, // 26: lockvault.catalog.Command.bucket_changed:type_name -> lockvault.catalog.BucketChanged
-	33, // 27: lockvault.catalog.Command.adopt:type_name -> lockvault.catalog.Adopt
-	8,  // 28: lockvault.catalog.Command.adopt_part:type_name -> lockvault.catalog.Stage
-	31, // 29: lockvault.catalog.Command.recover_trail:type_name -> lockvault.catalog.Mirror
-	36, // 30: lockvault.catalog.Command.go_alone:type_name -> lockvault.catalog.GoAlone
-	10, // 31: lockvault.catalog.Command.park:type_name -> lockvault.catalog.Commit
-	38, // 32: lockvault.catalog.Command.unpark:type_name -> lockvault.catalog.Unpark
-	46, // 33: lockvault.catalog.Command.await_officer:type_name -> lockvault.audit.Event
-	40, // 34: lockvault.catalog.Command.drop_parked:type_name -> lockvault.catalog.DropParked
-	37, // 35: lockvault.catalog.Command.expect:type_name -> lockvault.catalog.Expect
-	47, // 36: lockvault.catalog.Command.hold_alone:type_name -> lockvault.catalog.LoneHold
-	48, // 37: lockvault.catalog.Command.merge_holds:type_name -> lockvault.catalog.LoneHolds
-	35, // 38: lockvault.catalog.Command.release:type_name -> lockvault.catalog.Release
-	49, // 39: lockvault.catalog.Command.identify:type_name -> lockvault.catalog.Identity
+	11, // 5: lockvault.catalog.Command.commit:type_name -> lockvault.catalog.Commit
+	43, // 6: lockvault.catalog.Command.intend:type_name -> lockvault.catalog.Intent
+	22, // 7: lockvault.catalog.Command.refuse:type_name -> lockvault.catalog.Refuse
+	25, // 8: lockvault.catalog.Command.settle:type_name -> lockvault.catalog.Decision
+	27, // 9: lockvault.catalog.Command.finish:type_name -> lockvault.catalog.Finish
+	19, // 10: lockvault.catalog.Command.commit_group:type_name -> lockvault.catalog.CommitGroup
+	44, // 11: lockvault.catalog.Command.join:type_name -> lockvault.catalog.Upload
+	45, // 12: lockvault.catalog.Command.reserve_name:type_name -> lockvault.catalog.Bucket
+	23, // 13: lockvault.catalog.Command.decide:type_name -> lockvault.catalog.Decide
+	9,  // 14: lockvault.catalog.Command.stage:type_name -> lockvault.catalog.Stage
+	10, // 15: lockvault.catalog.Command.checkpoint:type_name -> lockvault.catalog.Checkpoint
+	26, // 16: lockvault.catalog.Command.shredded:type_name -> lockvault.catalog.Shredded
+	28, // 17: lockvault.catalog.Command.revise:type_name -> lockvault.catalog.Revise
+	29, // 18: lockvault.catalog.Command.tick:type_name -> lockvault.catalog.Tick
+	30, // 19: lockvault.catalog.Command.note:type_name -> lockvault.catalog.Note
+	32, // 20: lockvault.catalog.Command.mirror:type_name -> lockvault.catalog.Mirror
+	16, // 21: lockvault.catalog.Command.open_group:type_name -> lockvault.catalog.OpenGroup
+	17, // 22: lockvault.catalog.Command.cut_off:type_name -> lockvault.catalog.CutOff
+	33, // 23: lockvault.catalog.Command.trail_copied:type_name -> lockvault.catalog.Copied
+	46, // 24: lockvault.catalog.Command.source_holds:type_name -> lockvault.catalog.SourceHolds
+	13, // 25: lockvault.catalog.Command.measured:type_name -> lockvault.catalog.Measured
+	12, // 26: lockvault.catalog.Command.bucket_changed:type_name -> lockvault.catalog.BucketChanged
+	34, // 27: lockvault.catalog.Command.adopt:type_name -> lockvault.catalog.Adopt
+	9,  // 28: lockvault.catalog.Command.adopt_part:type_name -> lockvault.catalog.Stage
+	32, // 29: lockvault.catalog.Command.recover_trail:type_name -> lockvault.catalog.Mirror
+	37, // 30: lockvault.catalog.Command.go_alone:type_name -> lockvault.catalog.GoAlone
+	11, // 31: lockvault.catalog.Command.park:type_name -> lockvault.catalog.Commit
+	39, // 32: lockvault.catalog.Command.unpark:type_name -> lockvault.catalog.Unpark
+	47, // 33: lockvault.catalog.Command.await_officer:type_name -> lockvault.audit.Event
+	41, // 34: lockvault.catalog.Command.drop_parked:type_name -> lockvault.catalog.DropParked
+	38, // 35: lockvault.catalog.Command.expect:type_name -> lockvault.catalog.Expect
+	48, // 36: lockvault.catalog.Command.hold_alone:type_name -> lockvault.catalog.LoneHold
+	49, // 37: lockvault.catalog.Command.merge_holds:type_name -> lockvault.catalog.LoneHolds
+	36, // 38: lockvault.catalog.Command.release:type_name -> lockvault.catalog.Release
+	50, // 39: lockvault.catalog.Command.identify:type_name -> lockvault.catalog.Identity
 	0,  // 40: lockvault.catalog.Batch.commands:type_name -> lockvault.catalog.Command
 	3,  // 41: lockvault.catalog.Results.results:type_name -> lockvault.catalog.Result
-	43, // 42: lockvault.catalog.Begin.upload:type_name -> lockvault.catalog.Upload
-	7,  // 43: lockvault.catalog.Checkpoint.refs:type_name -> lockvault.catalog.Parts
-	50, // 44: lockvault.catalog.Commit.backup:type_name -> lockvault.catalog.Backup
-	7,  // 45: lockvault.catalog.Commit.refs:type_name -> lockvault.catalog.Parts
-	41, // 46: lockvault.catalog.Commit.ticket:type_name -> lockvault.api.Ticket
-	14, // 47: lockvault.catalog.Commit.once:type_name -> lockvault.catalog.Once
-	13, // 48: lockvault.catalog.Measured.shares:type_name -> lockvault.catalog.Measurement
-	51, // 49: lockvault.catalog.Measurement.added:type_name -> lockvault.catalog.Size
-	17, // 50: lockvault.catalog.OpenGroup.members:type_name -> lockvault.catalog.GroupMember
-	19, // 51: lockvault.catalog.CommitGroup.members:type_name -> lockvault.catalog.GroupCommit
-	10, // 52: lockvault.catalog.GroupCommit.commit:type_name -> lockvault.catalog.Commit
-	52, // 53: lockvault.catalog.Refusals.refusals:type_name -> lockvault.catalog.Refusal
-	42, // 54: lockvault.catalog.Refuse.intent:type_name -> lockvault.catalog.Intent
-	52, // 55: lockvault.catalog.Refuse.refusal:type_name -> lockvault.catalog.Refusal
-	42, // 56: lockvault.catalog.Decide.intent:type_name -> lockvault.catalog.Intent
-	50, // 57: lockvault.catalog.Decide.backup:type_name -> lockvault.catalog.Backup
-	7,  // 58: lockvault.catalog.Decide.refs:type_name -> lockvault.catalog.Parts
-	23, // 59: lockvault.catalog.Decide.members:type_name -> lockvault.catalog.GroupDecide
-	50, // 60: lockvault.catalog.Decide.standing:type_name -> lockvault.catalog.Backup
-	50, // 61: lockvault.catalog.GroupDecide.backup:type_name -> lockvault.catalog.Backup
-	52, // 62: lockvault.catalog.Decision.refusal:type_name -> lockvault.catalog.Refusal
-	53, // 63: lockvault.catalog.Decision.history:type_name -> lockvault.catalog.History
-	50, // 64: lockvault.catalog.Decision.ahead:type_name -> lockvault.catalog.Backup
-	54, // 65: lockvault.catalog.Revise.switch_secret:type_name -> lockvault.catalog.Wrap
-	46, // 66: lockvault.catalog.Note.event:type_name -> lockvault.audit.Event
-	30, // 67: lockvault.catalog.Note.ration:type_name -> lockvault.catalog.Ration
-	55, // 68: lockvault.catalog.Mirror.seal:type_name -> lockvault.audit.Seal
-	50, // 69: lockvault.catalog.Adopt.backup:type_name -> lockvault.catalog.Backup
-	7,  // 70: lockvault.catalog.Adopt.refs:type_name -> lockvault.catalog.Parts
-	46, // 71: lockvault.catalog.Adopt.events:type_name -> lockvault.audit.Event
-	42, // 72: lockvault.catalog.Adopt.pending:type_name -> lockvault.catalog.Intent
-	46, // 73: lockvault.catalog.Adopt.reinstate:type_name -> lockvault.audit.Event
-	34, // 74: lockvault.catalog.Adopt.settled:type_name -> lockvault.catalog.Settled
-	7,  // 75: lockvault.catalog.Expect.refs:type_name -> lockvault.catalog.Parts
-	54, // 76: lockvault.catalog.Unpark.twins_wrap:type_name -> lockvault.catalog.Wrap
-	14, // 77: lockvault.catalog.Unpark.once:type_name -> lockvault.catalog.Once
-	39, // 78: lockvault.catalog.Unpark.clocks:type_name -> lockvault.catalog.Clocks
-	46, // 79: lockvault.catalog.DropParked.aborted:type_name -> lockvault.audit.Event
-	80, // [80:80] is the sub-list for method output_type
-	80, // [80:80] is the sub-list for method input_type
-	80, // [80:80] is the sub-list for extension type_name
-	80, // [80:80] is the sub-list for extension extendee
-	0,  // [0:80] is the sub-list for field type_name
+	44, // 42: lockvault.catalog.Begin.upload:type_name -> lockvault.catalog.Upload
+	8,  // 43: lockvault.catalog.Parts.difference:type_name -> lockvault.catalog.Difference
+	7,  // 44: lockvault.catalog.Checkpoint.refs:type_name -> lockvault.catalog.Parts
+	51, // 45: lockvault.catalog.Commit.backup:type_name -> lockvault.catalog.Backup
+	7,  // 46: lockvault.catalog.Commit.refs:type_name -> lockvault.catalog.Parts
+	42, // 47: lockvault.catalog.Commit.ticket:type_name -> lockvault.api.Ticket
+	15, // 48: lockvault.catalog.Commit.once:type_name -> lockvault.catalog.Once
+	14, // 49: lockvault.catalog.Measured.shares:type_name -> lockvault.catalog.Measurement
+	52, // 50: lockvault.catalog.Measurement.added:type_name -> lockvault.catalog.Size
+	18, // 51: lockvault.catalog.OpenGroup.members:type_name -> lockvault.catalog.GroupMember
+	20, // 52: lockvault.catalog.CommitGroup.members:type_name -> lockvault.catalog.GroupCommit
+	11, // 53: lockvault.catalog.GroupCommit.commit:type_name -> lockvault.catalog.Commit
+	53, // 54: lockvault.catalog.Refusals.refusals:type_name -> lockvault.catalog.Refusal
+	43, // 55: lockvault.catalog.Refuse.intent:type_name -> lockvault.catalog.Intent
+	53, // 56: lockvault.catalog.Refuse.refusal:type_name -> lockvault.catalog.Refusal
+	43, // 57: lockvault.catalog.Decide.intent:type_name -> lockvault.catalog.Intent
+	51, // 58: lockvault.catalog.Decide.backup:type_name -> lockvault.catalog.Backup
+	7,  // 59: lockvault.catalog.Decide.refs:type_name -> lockvault.catalog.Parts
+	24, // 60: lockvault.catalog.Decide.members:type_name -> lockvault.catalog.GroupDecide
+	51, // 61: lockvault.catalog.Decide.standing:type_name -> lockvault.catalog.Backup
+	51, // 62: lockvault.catalog.GroupDecide.backup:type_name -> lockvault.catalog.Backup
+	8,  // 63: lockvault.catalog.GroupDecide.difference:type_name -> lockvault.catalog.Difference
+	53, // 64: lockvault.catalog.Decision.refusal:type_name -> lockvault.catalog.Refusal
+	54, // 65: lockvault.catalog.Decision.history:type_name -> lockvault.catalog.History
+	51, // 66: lockvault.catalog.Decision.ahead:type_name -> lockvault.catalog.Backup
+	55, // 67: lockvault.catalog.Revise.switch_secret:type_name -> lockvault.catalog.Wrap
+	47, // 68: lockvault.catalog.Note.event:type_name -> lockvault.audit.Event
+	31, // 69: lockvault.catalog.Note.ration:type_name -> lockvault.catalog.Ration
+	56, // 70: lockvault.catalog.Mirror.seal:type_name -> lockvault.audit.Seal
+	51, // 71: lockvault.catalog.Adopt.backup:type_name -> lockvault.catalog.Backup
+	7,  // 72: lockvault.catalog.Adopt.refs:type_name -> lockvault.catalog.Parts
+	47, // 73: lockvault.catalog.Adopt.events:type_name -> lockvault.audit.Event
+	43, // 74: lockvault.catalog.Adopt.pending:type_name -> lockvault.catalog.Intent
+	47, // 75: lockvault.catalog.Adopt.reinstate:type_name -> lockvault.audit.Event
+	35, // 76: lockvault.catalog.Adopt.settled:type_name -> lockvault.catalog.Settled
+	7,  // 77: lockvault.catalog.Expect.refs:type_name -> lockvault.catalog.Parts
+	55, // 78: lockvault.catalog.Unpark.twins_wrap:type_name -> lockvault.catalog.Wrap
+	15, // 79: lockvault.catalog.Unpark.once:type_name -> lockvault.catalog.Once
+	40, // 80: lockvault.catalog.Unpark.clocks:type_name -> lockvault.catalog.Clocks
+	47, // 81: lockvault.catalog.DropParked.aborted:type_name -> lockvault.audit.Event
+	82, // [82:82] is the sub-list for method output_type
+	82, // [82:82] is the sub-list for method input_type
+	82, // [82:82] is the sub-list for extension type_name
+	82, // [82:82] is the sub-list for extension extendee
+	0,  // [0:82] is the sub-list for field type_name
 }
 
 func init() { file_internal_log_catalog_commands_proto_init() }
@@ -3938,8 +4022,8 @@ func file_internal_log_catalog_commands_proto_init() {
 		(*Command_Release)(nil),
 		(*Command_Identify)(nil),
 	}
-	file_internal_log_catalog_commands_proto_msgTypes[10].OneofWrappers = []any{}
-	file_internal_log_catalog_commands_proto_msgTypes[27].OneofWrappers = []any{
+	file_internal_log_catalog_commands_proto_msgTypes[11].OneofWrappers = []any{}
+	file_internal_log_catalog_commands_proto_msgTypes[28].OneofWrappers = []any{
 		(*Revise_Damaged)(nil),
 		(*Revise_OpenSecret)(nil),
 		(*Revise_SwitchSecret)(nil),
@@ -3951,7 +4035,7 @@ func file_internal_log_catalog_commands_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_log_catalog_commands_proto_rawDesc), len(file_internal_log_catalog_commands_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   41,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -92,7 +92,7 @@ func (m *machine) accept(id vault.BackupID, c *Decide) error {
 	if len(c.Backup.GetWraps()) != vault.Sites || c.Intent.Sequence != FirstSequence {
 		return malformed("commit")
 	}
-	parts, err := m.gather(id, c.Refs)
+	parts, err := m.gatherToFile(id, c.Refs)
 	if err != nil {
 		return err
 	}

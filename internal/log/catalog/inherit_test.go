@@ -14,6 +14,7 @@ var (
 		"source", "created", "order", "incomplete", "keep", "open_ended", "shrunk_from", "churn", "timing", "series",
 		"independent", "unparked", "clashes", "tracked", "compared_with", "placing", "rejudged", "suspect", "strand",
 		"filters", "read_filters", "read_series", "gaps", "lacks", "has_mounts", "job", "series_rest", "named_day", "identified", "once", "place", "doubtful", "imported",
+		"filed_by_date",
 	}
 	droppedFields = []protoreflect.Name{
 		// The copy has its own contents.

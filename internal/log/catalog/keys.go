@@ -38,6 +38,7 @@ const (
 	stageTable      table = 'p'
 	verdictTable    table = 'q'
 	rootTable       table = 'r'
+	linkTable       table = 'c'
 	sourceTable     table = 's'
 	tickTable       table = 't'
 	uploadTable     table = 'u'
@@ -57,6 +58,7 @@ func Uses() []rsm.Use {
 		{Prefix: nameTable.key(), ScanOnly: true},
 		{Prefix: dependentTable.key(), ScanOnly: true},
 		{Prefix: looseTable.key(), ScanOnly: true},
+		{Prefix: linkTable.key(), ScanOnly: true},
 		{Prefix: auditTable.key(), SeldomAbsent: true},
 		{Prefix: rootTable.key(), SeldomAbsent: true, GrowsAfter: 4},
 	}

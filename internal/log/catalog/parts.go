@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"slices"
+
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/log/rsm"
@@ -69,10 +71,33 @@ func (m *machine) stage(id vault.BackupID, c *Stage) error {
 	return nil
 }
 
-func (m *machine) gather(id vault.BackupID, refs *Parts) (parts [][]byte, err error) {
+// gatherToFile is gather, but may return a link.
+func (m *machine) gatherToFile(id vault.BackupID, refs *Parts) ([][]byte, error) {
+	d := refs.GetDifference()
+	if d == nil {
+		return m.gather(id, refs)
+	}
+	if len(d.Encoded) > 0 {
+		return m.takeDifference(d)
+	}
+	pieces, err := m.gatherParts(id, refs)
+	if err != nil {
+		return nil, err
+	}
+	return m.takeDifference(&Difference{Base: d.Base, Encoded: slices.Concat(pieces...)})
+}
+
+func (m *machine) gather(id vault.BackupID, refs *Parts) ([][]byte, error) {
+	if refs.GetDifference() != nil {
+		return nil, vault.Errorf(vault.Invalid, "only a commit may give its refset as a difference")
+	}
 	if len(refs.GetPatch()) > 0 {
 		return refset.Patch(Pinned(m, id).parent(), refs.Patch)
 	}
+	return m.gatherParts(id, refs)
+}
+
+func (m *machine) gatherParts(id vault.BackupID, refs *Parts) (parts [][]byte, _ error) {
 	for i := range refs.GetStaged() {
 		part := m.Get(stageKey(id, refs.Nonce, i))
 		if part == nil {

@@ -35,13 +35,14 @@ func TestR2_ARefsetLoggedAsAPatchIsStoredWholeAtBothSites(t *testing.T) {
 
 			switch patched := ToDecidePatched(w.at(0), id); name {
 			case "usual":
-				require.Less(t, patched.SizeVT(), len(after.Encode())/5)
-				w.do(1, patched)
+				require.Len(t, patched, 1)
+				require.Less(t, patched[0].SizeVT(), len(after.Encode())/5)
+				w.do(1, patched...)
 				require.NotNil(t, GetBackup(w.at(1), id))
 			case "the parent is erased":
 				require.Nil(t, patched)
 			default:
-				_, err := w.try(1, patched)
+				_, err := w.try(1, patched...)
 				require.ErrorIs(t, err, vault.Stale)
 			}
 			w.carry(id)

@@ -21,7 +21,7 @@ func ToDecide(r rsm.Reader, id vault.BackupID, sequence uint64, cancel bool) (co
 	if in == nil || in.Decided || in.Sequence != sequence {
 		return nil
 	}
-	decide := &Decide{Intent: in, Name: in.name(), Cancel: cancel, Members: membersToDecide(r, in), HomeLacks: !packdir.SiteWhole(r)}
+	decide := &Decide{Intent: in, Name: in.name(), Cancel: cancel, Members: membersToDecide(r, in, false), HomeLacks: !packdir.SiteWhole(r)}
 	in.Members = nil
 	if in.Parked {
 		// No record would outrank a tombstone that the twin had logged on disks which it has lost, and may get back.
@@ -40,14 +40,18 @@ func ToDecide(r rsm.Reader, id vault.BackupID, sequence uint64, cancel bool) (co
 		b := liveBackup(r, id)
 		decide.Backup = b.shared()
 		commands, decide.Refs = Staged(id, 0, b.EncodedRefs(r))
-		if len(commands) > 0 {
-			// Parts are staged under an open upload, which a rebuilt twin would lack. A twin that has
-			// decided already refuses the join. The batch hides that, so that the driver hears the decision again.
-			join := BatchOf([]*Command{ToJoin(&Upload{Id: b.Id, Source: b.Source})})
-			commands = append([]*Command{join}, commands...)
-		}
+		commands = b.joinedFirst(commands)
 	}
 	return append(commands, &Command{Id: id[:], Op: &Command_Decide{Decide: decide}})
+}
+
+// joinedFirst opens the upload ahead of any commands that stage parts under it, since a rebuilt twin would lack it.
+// A twin that has decided already refuses the join. The batch hides that, so that the driver hears the decision again.
+func (b *Backup) joinedFirst(stages []*Command) []*Command {
+	if len(stages) == 0 {
+		return nil
+	}
+	return slices.Insert(stages, 0, BatchOf([]*Command{ToJoin(&Upload{Id: b.Id, Source: b.Source})}))
 }
 
 // Settle returns the command that the home logs when the twin has given this result for ToDecide's last command.

@@ -12,51 +12,64 @@ import (
 )
 
 const (
-	// Young is the generation of the backups that could go soon.
-	Young = 0
-	// generationSpan is how far apart the locks of one older generation may end.
+	// young is the generation of the backups that have no lock, and were made below level 4.
+	young = 0
+	// datedBit is set in the generations of the other backups without a lock. They mostly expire in the order
+	// of their dates, so that few generations lose members at any one time.
+	datedBit = 1 << 31
+	// generationSpan is how far apart the locks of one generation may end, or else its backups' dates may lie.
 	generationSpan = 91 * 24 * time.Hour
 )
 
-// Generation is a group of backups whose locks end at about the same time.
+// Generation is a group of backups that are likely to go at about the same time.
 type Generation struct {
 	ID uint32
 	// LastLoss changes whenever the generation loses a member.
 	LastLoss uint64
 }
 
-func generationOf(lock *Period) uint32 {
-	if lock == nil {
-		return Young
-	}
-	return uint32(1 + max(lock.Until, 0)/generationSpan.Milliseconds())
-}
+// Locked reports whether its members have locks, which may have ended.
+func (g Generation) Locked() bool { return g.ID != young && g.ID&datedBit == 0 }
 
-func (b *Backup) rootKey(r rsm.Reader, part uint32) key {
-	return keyFor(r, rootTable).u32(b.Generation).u64(b.RootIndex).id(b.ID()).u32(part)
+// generation returns the one in which the backup belongs.
+func (b *Backup) generation() uint32 {
+	spans := func(date int64) uint32 { return uint32(max(date, 0) / generationSpan.Milliseconds()) }
+	switch {
+	case b.Lock != nil:
+		return 1 + spans(b.Lock.Until)
+	case b.FiledByDate:
+		return datedBit | spans(b.Created)
+	}
+	return young
 }
 
 // EncodedRefs returns the parts of the backup's refset.
-func (b *Backup) EncodedRefs(r rsm.Reader) [][]byte {
-	parts := make([][]byte, b.RootParts)
-	for i := range parts {
-		parts[i] = r.Get(b.rootKey(r, uint32(i)))
+func (b *Backup) EncodedRefs(r rsm.Reader) [][]byte { return b.AsBase(r).Parts }
+
+// fileRoot takes a refset's parts, or a link that takeDifference has just made.
+func (m *machine) fileRoot(b *Backup, refs [][]byte) {
+	b.Generation, b.RootIndex = b.generation(), m.at.Index
+	place, l := b.rootPlace(m), linkOf(refs)
+	if l != nil && l.base().generation() == b.Generation && l.depth() <= maxLinks {
+		b.RootParts = uint32(l.difference().Parts())
+		m.Set(m.linkKey(l.base(), place), present)
+	} else {
+		refs = wholeRefs(m, refs)
+		b.RootParts = uint32(len(refs))
 	}
-	return parts
+	m.writeRoot(place, refs)
 }
 
-func (m *machine) fileRoot(b *Backup, parts [][]byte) {
-	b.Generation, b.RootIndex, b.RootParts = generationOf(b.Lock), m.at.Index, uint32(len(parts))
-	for i, part := range parts {
-		m.Set(b.rootKey(m, uint32(i)), part)
-	}
-}
-
+// unfileRoot returns the refset's parts.
 func (m *machine) unfileRoot(b *Backup) [][]byte {
-	parts := b.EncodedRefs(m)
-	for i := range b.RootParts {
-		m.Delete(b.rootKey(m, i))
+	place := b.rootPlace(m)
+	filed := place.read(m, b.RootParts)
+	parts := wholeRefs(m, filed)
+	m.dissolveLinks(place, parts)
+	if l := linkOf(filed); l != nil {
+		m.Delete(m.linkKey(l.base(), place))
 	}
+	m.deleteRoot(place, filed)
 	m.Set(lossTable.key().u32(b.Generation), number(m.at.Index))
 	return parts
 }
@@ -81,10 +94,22 @@ func Generations(r rsm.Reader) (all []Generation) {
 
 // Roots yields the encoded refsets that joined a generation after a log index,
 // each with its own index, in that order. Each is valid only until the next.
+// Of a link it yields only what that adds to an earlier member of the generation.
 func Roots(r rsm.Reader, generation uint32, after uint64) iter.Seq2[uint64, []byte] {
 	return func(yield func(uint64, []byte) bool) {
 		end := rsm.PrefixEnd(rootTable.key().u32(generation))
+		var pieced rootPlace // the last link in several pieces
 		for k, refs := range r.Scan(rootTable.key().u32(generation).u64(after+1), end) {
+			place := rootPlace(k[prefixSize:][:placeSize])
+			if slices.Equal(place, pieced) {
+				continue
+			}
+			if linkLength(refs) > len(refs) {
+				pieced, refs = slices.Clone(place), place.readLink(r, refs)
+			}
+			if l := linkIn(refs); l != nil {
+				refs = l.difference().Added()
+			}
 			if !yield(numberIn(k[prefixSize+4:]), refs) {
 				return
 			}
@@ -95,7 +120,6 @@ func Roots(r rsm.Reader, generation uint32, after uint64) iter.Seq2[uint64, []by
 // FiledBetween yields the backups whose refs the log filed after one index and up to another, each with a place from which
 // a later call can go on. Nil is the start. A backup is filed again if its lock moves it to another generation.
 func FiledBetween(r rsm.Reader, after, upTo uint64, place []byte) iter.Seq2[[]byte, vault.BackupID] {
-	const placeSize = 4 + 8 + idSize
 	return func(yield func([]byte, vault.BackupID) bool) {
 		for _, generation := range Generations(r) {
 			from, end := rootTable.key().u32(generation.ID).u64(after+1), rootTable.key().u32(generation.ID).u64(upTo+1)
@@ -176,7 +200,10 @@ func pinnedParents(r rsm.Reader, counts func(*Upload) bool) map[vault.BackupID]b
 }
 
 // Pins are the encoded refsets that an upload keeps from cleanup.
-type Pins struct{ Parent, Checkpoints [][]byte }
+type Pins struct {
+	Parent      Base
+	Checkpoints [][]byte
+}
 
 // Pinned returns what an open upload pins, or nil if it is not open.
 func Pinned(r rsm.Reader, id vault.BackupID) *Pins {
@@ -186,13 +213,7 @@ func Pinned(r rsm.Reader, id vault.BackupID) *Pins {
 	}
 	pins := new(Pins)
 	if len(u.Parent) > 0 {
-		if b := liveBackup(r, vault.BackupID(u.Parent)); b != nil {
-			pins.Parent = b.EncodedRefs(r)
-		} else if b := ParkedRecord(r, vault.BackupID(u.Parent)); b != nil {
-			pins.Parent = b.EncodedRefs(r)
-		} else {
-			pins.Parent = values(r, retiredTable.key().id(vault.BackupID(u.Parent)))
-		}
+		pins.Parent = baseOf(r, vault.BackupID(u.Parent))
 	}
 	if u.Checkpoints > 0 {
 		pins.Checkpoints = values(r, checkpointTable.key().id(id))

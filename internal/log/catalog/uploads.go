@@ -238,14 +238,14 @@ func (m *machine) commit(id vault.BackupID, c *Commit) error {
 	m.closeUpload(id, u)
 	m.add(id, c.Backup, parts)
 	intent := &Intent{Action: Action_COMMIT, Sequence: FirstSequence, Round: u.Round}
-	if len(c.Refs.GetPatch()) > 0 {
+	if len(c.Refs.GetPatch()) > 0 || c.Refs.GetDifference() != nil {
 		intent.Patched = u.Parent
 	}
 	m.putIntent(id, intent)
 	return nil
 }
 
-// admit judges a commit at its home, completes its record, and returns its refset. It writes nothing.
+// admit judges a commit at its home, completes its record, and returns its refset, which may be a link. It writes nothing.
 func (m *machine) admit(way wayIn, u *Upload, c *Commit) (parts [][]byte, err error) {
 	b := c.GetBackup()
 	switch {
@@ -254,7 +254,7 @@ func (m *machine) admit(way wayIn, u *Upload, c *Commit) (parts [][]byte, err er
 	case c.Checkpoints != u.Checkpoints:
 		return nil, StaleCheckpoint(u.ID())
 	}
-	if parts, err = m.gather(u.ID(), c.Refs); err != nil {
+	if parts, err = m.gatherToFile(u.ID(), c.Refs); err != nil {
 		return nil, err
 	}
 	if err := m.admission(&applicant{way, u, c, parts}); err != nil {

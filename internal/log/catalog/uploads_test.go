@@ -41,7 +41,7 @@ func TestR3_AnErasedParentStaysPinnedForTheUploadsLife(t *testing.T) {
 	for s := range vault.Site(vault.Sites) {
 		w.doRaw(s, EpochCommand(1))
 		require.Equal(t, refsOf(1, 2), w.roots(s))
-		pinned, err := Union(Pinned(w.at(s), u.ID()).Parent)
+		pinned, err := Union(Pinned(w.at(s), u.ID()).Parent.Parts)
 		require.NoError(t, err)
 		require.Equal(t, refsOf(1, 2), pinned)
 	}

@@ -39,6 +39,8 @@ type Candidate struct {
 	// Summary is of its tree. While that is unstored, Refs has only what it inherits.
 	Summary    tree.Summary
 	ParentRefs refset.Set
+	// Base is ParentRefs as the catalog has them. Only a group needs it.
+	Base catalog.Base
 	// ParentRoot is zero unless it is known without opening the parent's key.
 	ParentRoot vault.Pointer
 

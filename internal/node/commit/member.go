@@ -65,6 +65,10 @@ func (c *Committer) commitUnstored(ctx context.Context, b *Candidate) (*api.Comm
 		Inherited: b.Summary.Refs, Chunks: b.Unstored.Chunks, TreeNodes: b.Unstored.nodes(), TreeBytes: b.Unstored.treeBytes(), Content: m,
 	}
 	copy(m.Parent[:], b.Upload.Parent)
+	if cluster := c.Peers.Map(); cluster.Level() >= vault.LineLevel {
+		m.Base = b.Base
+		m.Base.Eager = cluster.Settings.GetEagerUpkeep()
+	}
 	groups, weight := c.groupsIf(b.Alone), b.weight()
 	var joined time.Time
 	err := m.Save(

@@ -130,12 +130,12 @@ func (b *saving) readParent() error {
 	if err != nil {
 		return err
 	}
-	var encoded [][]byte
 	b.gateway.Log.View(func(state rsm.Reader) {
 		if b.parent = catalog.GetReadable(state, id); b.parent != nil && b.parent.Source == b.Upload.Source {
-			encoded = b.parent.EncodedRefs(state)
+			b.Base = b.parent.AsBase(state)
 		}
 	})
+	encoded := b.Base.Parts
 	if encoded == nil {
 		return errNotSmall
 	}

@@ -67,7 +67,7 @@ func rootsOf(state rsm.Reader, policies *policy.Set, urgency Urgency) iter.Seq[[
 			return
 		}
 		for _, generation := range catalog.Generations(state) {
-			if urgency == Urgency_LOCKED && generation.ID == catalog.Young {
+			if urgency == Urgency_LOCKED && !generation.Locked() {
 				continue
 			}
 			for _, refs := range catalog.Roots(state, generation.ID, 0) {

@@ -39,6 +39,7 @@ type Settings struct {
 	CompactionDeadline time.Duration
 	CleanupInterval    time.Duration
 	PolicyDelay        time.Duration
+	EagerUpkeep        bool
 }
 
 // minSetting is the shortest time that any setting may be.
@@ -81,6 +82,7 @@ func (s *Settings) Over(base *site.Settings) *site.Settings {
 	result.ChunkSize = cmp.Or(uint32(s.ChunkSize), base.ChunkSize)
 	result.CatalogCells = cmp.Or(uint32(s.CatalogCells), base.CatalogCells)
 	result.ErasuresPerDay = cmp.Or(uint32(s.ErasuresPerDay), base.ErasuresPerDay)
+	result.EagerUpkeep = s.EagerUpkeep || base.EagerUpkeep
 	for _, d := range s.durations(result) {
 		*d.field = cmp.Or(int64(d.chosen), *d.field)
 	}
@@ -97,6 +99,9 @@ func (s *Settings) Differs(other *site.Settings) string {
 	}
 	if s.ErasuresPerDay != 0 && uint32(s.ErasuresPerDay) != other.ErasuresPerDay {
 		return "erasures-per-day"
+	}
+	if s.EagerUpkeep && !other.EagerUpkeep {
+		return "eager-upkeep"
 	}
 	for _, d := range s.durations(other) {
 		if d.chosen != 0 && int64(d.chosen) != *d.field {

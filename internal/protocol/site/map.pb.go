@@ -610,8 +610,11 @@ type Settings struct {
 	Tiebreaker *Tiebreaker `protobuf:"bytes,1500,opt,name=tiebreaker,proto3" json:"tiebreaker,omitempty"`
 	// Level 4. The cluster was made at that level or later, so release 0.3.0 has not moved any of its sources. It never changes.
 	SourcesUnmoved bool `protobuf:"varint,2800,opt,name=sources_unmoved,json=sourcesUnmoved,proto3" json:"sources_unmoved,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Level 4. Refsets become differences, and cleanup saves its marks, however small they are. It lets tests with little data
+	// reach that code. It is off since it only costs CPU there: see journal/refsets-as-differences.md.
+	EagerUpkeep   bool `protobuf:"varint,3400,opt,name=eager_upkeep,json=eagerUpkeep,proto3" json:"eager_upkeep,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -731,6 +734,13 @@ func (x *Settings) GetTiebreaker() *Tiebreaker {
 func (x *Settings) GetSourcesUnmoved() bool {
 	if x != nil {
 		return x.SourcesUnmoved
+	}
+	return false
+}
+
+func (x *Settings) GetEagerUpkeep() bool {
+	if x != nil {
+		return x.EagerUpkeep
 	}
 	return false
 }
@@ -1050,7 +1060,7 @@ const file_internal_protocol_site_map_proto_rawDesc = "" +
 	"\x04rack\x18\x06 \x01(\tR\x04rack\x12\x18\n" +
 	"\aleaving\x18\a \x01(\bR\aleaving\x12\x12\n" +
 	"\x04disk\x18\b \x01(\fR\x04disk\x12\x19\n" +
-	"\aclaimed\x18\xdc\v \x01(\bR\aclaimed\"\x88\x04\n" +
+	"\aclaimed\x18\xdc\v \x01(\bR\aclaimed\"\xac\x04\n" +
 	"\bSettings\x12\x1d\n" +
 	"\n" +
 	"chunk_size\x18\x01 \x01(\rR\tchunkSize\x12\x19\n" +
@@ -1067,7 +1077,8 @@ const file_internal_protocol_site_map_proto_rawDesc = "" +
 	"\n" +
 	"tiebreaker\x18\xdc\v \x01(\v2\x1a.lockvault.site.TiebreakerR\n" +
 	"tiebreaker\x12(\n" +
-	"\x0fsources_unmoved\x18\xf0\x15 \x01(\bR\x0esourcesUnmoved\"W\n" +
+	"\x0fsources_unmoved\x18\xf0\x15 \x01(\bR\x0esourcesUnmoved\x12\"\n" +
+	"\feager_upkeep\x18\xc8\x1a \x01(\bR\veagerUpkeep\"W\n" +
 	"\n" +
 	"Tiebreaker\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\tR\x06folder\x12\x12\n" +

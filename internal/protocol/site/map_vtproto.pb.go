@@ -249,6 +249,7 @@ func (m *Settings) CloneVT() *Settings {
 	r.ErasuresPerDay = m.ErasuresPerDay
 	r.Tiebreaker = m.Tiebreaker.CloneVT()
 	r.SourcesUnmoved = m.SourcesUnmoved
+	r.EagerUpkeep = m.EagerUpkeep
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -929,6 +930,20 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EagerUpkeep {
+		i--
+		if m.EagerUpkeep {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd4
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.SourcesUnmoved {
 		i--
 		if m.SourcesUnmoved {
@@ -1522,6 +1537,9 @@ func (m *Settings) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.SourcesUnmoved {
+		n += 4
+	}
+	if m.EagerUpkeep {
 		n += 4
 	}
 	n += len(m.unknownFields)
@@ -3256,6 +3274,26 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SourcesUnmoved = bool(v != 0)
+		case 3400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EagerUpkeep", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.EagerUpkeep = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5521,6 +5559,26 @@ func (m *Settings) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.SourcesUnmoved = bool(v != 0)
+		case 3400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EagerUpkeep", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.EagerUpkeep = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -31,7 +31,11 @@ func (s *Service) ToCommit(ctx context.Context, u *catalog.Upload, c Commit) (*c
 		return nil, err
 	}
 	pins := view(s, func(r rsm.Reader) *catalog.Pins { return catalog.Pinned(r, u.ID()) })
-	ahead, refs := catalog.StagedOrPatched(pins, u.ID(), rand.Uint64(), c.parts())
+	stage := catalog.StagedOrPatched
+	if cluster := s.config.Peers.Map(); cluster.Level() >= vault.LineLevel && pins != nil {
+		stage, pins.Parent.Eager = catalog.StagedOrDiffered, cluster.Settings.GetEagerUpkeep()
+	}
+	ahead, refs := stage(pins, u.ID(), rand.Uint64(), c.parts())
 	if _, err := s.proposeInOrder(ctx, s.unlessInlined(ahead, refs)); err != nil {
 		return nil, vault.NoEffect(err)
 	}
@@ -104,9 +108,11 @@ func (s *Service) decideTogether(ctx context.Context, ids []vault.BackupID) erro
 	var commands []*catalog.Command
 	for _, id := range ids {
 		s.config.Log.View(func(r rsm.Reader) {
-			if patched := catalog.ToDecidePatched(r, id); patched != nil {
-				commands = append(commands, patched)
-			} else if all := s.toDecide(r, id, catalog.FirstSequence, false); len(all) == 1 {
+			all := catalog.ToDecidePatched(r, id)
+			if all == nil {
+				all = s.toDecide(r, id, catalog.FirstSequence, false)
+			}
+			if len(all) == 1 {
 				commands = append(commands, all[0])
 			}
 		})

@@ -113,8 +113,8 @@ func (s *Service) decideBatch(commands []*catalog.Command) ([]*catalog.Result, e
 // relayIntent returns the twin's decision, if the intent is outstanding.
 func (s *Service) relayIntent(ctx context.Context, id vault.BackupID, sequence uint64, cancel bool) (value []byte, outstanding bool, err error) {
 	if sequence == catalog.FirstSequence {
-		if patched := view(s, func(r rsm.Reader) *catalog.Command { return catalog.ToDecidePatched(r, id) }); patched != nil {
-			if value, err := s.relay(ctx, s.decisions, patched); vault.KindOf(err) != vault.Stale {
+		if patched := view(s, func(r rsm.Reader) []*catalog.Command { return catalog.ToDecidePatched(r, id) }); patched != nil {
+			if value, err := s.relay(ctx, s.decisions, patched...); vault.KindOf(err) != vault.Stale {
 				return value, true, err
 			}
 		}

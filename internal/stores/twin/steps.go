@@ -81,7 +81,7 @@ func (s *Service) Pinned(id vault.BackupID) (parent, checkpoint refset.Set, err 
 	if encoded == nil {
 		return nil, nil, catalog.NoSuchUpload(id)
 	}
-	if parent, err = catalog.Union(encoded.Parent); err != nil {
+	if parent, err = catalog.Union(encoded.Parent.Parts); err != nil {
 		return nil, nil, err
 	}
 	checkpoint, err = catalog.Union(encoded.Checkpoints)
