@@ -140,7 +140,7 @@ the design moves on, so it may describe code that has gone. The last column says
 | [Jobs](jobs.md) | Agents call at a pace that the nodes set, and their word is kept only in memory. | Its `job run`, by [requests for a run](requests-for-a-run.md); the parent of a second job, by [lines](lines.md#the-parent) |
 | [The full stand-in](full-stand-in.md) | On 128 hosts, one index hub and then one starved host set the pace. | |
 | [Where the time goes](where-the-time-goes.md) | At full size the hosts are two fifths idle, and every step is slow. Demotion flaps there. | |
-| [Refsets as differences](refsets-as-differences.md) | A patch that is not in the product yet. In a model, chains of up to 15 differences take 0.17 to 0.23 of the bytes. | |
+| [Refsets as differences](refsets-as-differences.md) | In a model, chains of up to 15 differences take 0.17 to 0.23 of the bytes. | |
 | [Separate machines](separate-machines.md) | Leaders are spread over hosts. Calls grew with the square of the cells. | Its fronts and lingering, by [catalog cells](catalog-cells.md) |
 | [Catalog cells](catalog-cells.md) | One mode at every size, and few cells take the backups. | Its figures for one machine, by [quiet cells](quiet-cells.md) |
 | [Quiet cells](quiet-cells.md) | Cells that only hold packs give way to the night. A thousand nodes cost 1.6 times the CPU of 16, and still miss their aim. | |
