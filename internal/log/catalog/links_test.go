@@ -162,7 +162,7 @@ func TestR9_LinkedRefsetsReadAndMarkAsWholeOnesDo(t *testing.T) {
 }
 
 func (n *nights) lockAny() {
-	n.change(n.ids[n.rng.IntN(len(n.ids))], n.lockFor(time.Duration(1+n.rng.IntN(2))*year))
+	_ = n.change(n.ids[n.rng.IntN(len(n.ids))], n.lockFor(time.Duration(1+n.rng.IntN(2))*year)) // a lock that is shorter than the one it has is refused
 }
 
 func TestARemovedLinkIsRetiredWhole(t *testing.T) {
