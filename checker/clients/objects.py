@@ -60,7 +60,7 @@ def serve(run: Run, own: Endpoint, meanwhile: Callable[[Process], object]) -> No
         own.port, own.kills = 0, own.kills + 1
         process.kill()
 
-    program = f"{os.path.dirname(run.first_binary)}/lockvault-s3"
+    program = f"{os.path.dirname(run.program('serve', own.site))}/lockvault-s3"
     more: dict[str, Any] = dict(site=own.site, cache=f"s3-{own.site}", program=program)
     run.call("serve", "--listen", f"127.0.0.1:{port}", during=kill_later, **more)
 

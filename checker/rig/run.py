@@ -24,6 +24,7 @@ ANY = (None, *SITES)  # the choices for --site
 ROLES = ("restore", "compliance", "auditor", "admin")  # each has a credential of that name
 SECOND_OFFICER = "deputy"  # another credential with the role compliance
 HUNG = 420  # seconds after which a command is stopped and counts as hung
+RELEASE_LASTS = 30  # seconds for which a client's machine keeps one release during an upgrade
 APPROVAL_LASTS = 7 * 86400  # seconds
 
 
@@ -79,6 +80,13 @@ class Run:
         """Whether a clock has been so fast that it ends a request, an approval or a certificate from that time."""
         return any(seconds >= APPROVAL_LASTS for seconds in self.skews_since(since))
 
+    def program(self, op: str, machine: str) -> str:
+        """During an upgrade, machines go to and fro between the releases, with one cache. Some stay behind after it."""
+        if self.args.upgrade_to and op in ("backup", "restore", "agent", "serve"):
+            turn = random.Random(f"{self.args.seed}/{machine}/{self.age() // RELEASE_LASTS}")
+            return str(turn.choice((self.first_binary, self.args.upgrade_to)))
+        return self.binary
+
     def call(
         self,
         op: str,
@@ -103,7 +111,10 @@ class Run:
         env = dict(os.environ, XDG_CACHE_HOME=f"{self.work}/cache/{machine}", XDG_STATE_HOME=f"{self.work}/state")
         words = [str(word) for word in argv]
         event = dict(who=who, machine=machine, site=site, argv=words, t0=now(), **facts)
-        command = [program or self.binary, "--config", config, *(["--site", site] if site else []), *words]
+        program = program or self.program(op, machine)
+        if program != self.binary:
+            event["program"] = program
+        command = [program, "--config", config, *(["--site", site] if site else []), *words]
         process = subprocess.Popen(command, env=env, stdin=stdin, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
         try:
             if during:
