@@ -279,3 +279,16 @@ func TestR19_AParkedBackupThatLacksAChunkAnswersForNoRepeat(t *testing.T) {
 		require.NotEqual(t, c.Park("east", nodetest.Text("7"), once).ID, c.Park("east", nodetest.Text("7"), once).ID)
 	})
 }
+
+func TestQ4_ANameIsCalledParkedWhateverTheOtherSiteFailsWith(t *testing.T) {
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
+		c.Cut()
+		id := c.Park("east", nodetest.Text("segment"), client.BackupOptions{Source: "wal", Once: true}).ID
+		c.Halt(c.At(nodetest.West)[2:]) // the rest answer, and have no leader
+		for range 4 {
+			_, err := c.Client("").Newest(c.Ctx, client.NewestOptions{Source: "wal", Stream: "segment", Once: true})
+			require.ErrorIs(t, err, client.Unavailable)
+			require.ErrorContains(t, err, id.String())
+		}
+	})
+}
