@@ -55,7 +55,6 @@ func (n *node) noteSlow(id vault.NodeID, slow bool) {
 		}
 	case slow:
 		n.logger.Warn("demoted: this node answers, or applies the log, far later than its cellmates")
-		n.server.HangUpOnClients()
 	default:
 		n.logger.Info("no longer slow")
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/cache"
+	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
@@ -99,8 +100,7 @@ func (c *Cluster) lineUp(m *site.Map, s vault.Site, cell vault.CellID, startAmon
 	if len(nodes) == 0 {
 		return nil
 	}
-	start := startAmong(nodes)
-	nodes = slices.Concat(nodes[start:], nodes[:start])
+	nodes = api.InTurn(nodes, startAmong(nodes))
 	slices.SortStableFunc(nodes, func(a, b *site.Node) int {
 		return c.health.Last(a.NodeID(), site.Failed).Compare(c.health.Last(b.NodeID(), site.Failed))
 	})

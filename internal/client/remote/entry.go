@@ -11,6 +11,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
 // A few of a cell's nodes take its small backups: the fewer share them, the larger every group is. They follow
@@ -38,8 +39,9 @@ func (r Route) Together(source string) Route {
 func (c *Cluster) ExpectRush() { c.pool.ExpectRush() }
 
 // HearLoad takes the word of the node at which a small backup has just begun, for the rest of that backup.
+// Haste gains little where the node has promised a long wait, and such a node is often silent for a moment.
 func (c *Cluster) HearLoad(load api.EntryLoad) {
-	if load == api.EntryLoad_ENTRY_ROOMY {
+	if load == api.EntryLoad_ENTRY_ROOMY || c.chosen().wait > wire.DefaultPatience {
 		c.pool.ExpectNoRush()
 	} else {
 		c.pool.ExpectRush()

@@ -43,7 +43,7 @@ func TestSmallBackupsMeetAtTheEntryNodes(t *testing.T) {
 
 	c.spread = 0
 	c.noteFailure(m.Nodes[1])
-	require.EqualValues(t, 3, c.Anywhere(0).Together("a").candidates(m)[0].Id, "all clients pick the same stand-in")
+	require.EqualValues(t, 6, c.Anywhere(0).Together("a").candidates(m)[0].Id, "all clients pick the same stand-in")
 }
 
 func TestASourcesEntryNodesFollowTheirLoad(t *testing.T) {

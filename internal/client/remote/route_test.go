@@ -2,6 +2,8 @@ package remote
 
 import (
 	"context"
+	"net"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -69,7 +71,7 @@ func TestACallTriesTheOtherSiteHoweverSlowlyTheFirstRefuses(t *testing.T) {
 	})
 }
 
-// A node hangs up when it is demoted, which at the peak can befall several in turn.
+// A node of an earlier release hangs up when it is demoted, which at the peak can befall several in turn.
 func TestASlowCallOutlastsNodesThatHangUpOnIt(t *testing.T) {
 	for _, want := range []struct {
 		hangUps int32
@@ -77,10 +79,11 @@ func TestASlowCallOutlastsNodesThatHangUpOnIt(t *testing.T) {
 	}{{3, 0}, {100, vault.Unknown}} {
 		synctest.Test(t, func(t *testing.T) {
 			var tries atomic.Int32
-			cluster := threeNodes(t, new(testnet.Memory), func(_ *site.Node, server *wire.Server) {
+			network := &severable{Network: new(testnet.Memory)}
+			cluster := threeNodes(t, network, func(_ *site.Node, server *wire.Server) {
 				slowCall.Handle(server, func(ctx context.Context, _ *vault.Identity, _ *api.Empty) (*api.Empty, error) {
 					if tries.Add(1) <= want.hangUps && pace.Sleep(ctx, 2*ElectionPatience) {
-						server.HangUpOnClients()
+						network.sever()
 						<-ctx.Done()
 					}
 					return new(api.Empty), nil
@@ -91,6 +94,26 @@ func TestASlowCallOutlastsNodesThatHangUpOnIt(t *testing.T) {
 			require.Equal(t, want.kind, vault.KindOf(err), "%v", err)
 			require.Less(t, time.Since(began), 2*OverloadPatience)
 		})
+	}
+}
+
+// severable can break all the connections that were dialled.
+type severable struct {
+	wire.Network
+	conns sync.Map
+}
+
+func (n *severable) Dial(ctx context.Context, address string) (net.Conn, error) {
+	conn, err := n.Network.Dial(ctx, address)
+	if err == nil {
+		n.conns.Store(conn, nil)
+	}
+	return conn, err
+}
+
+func (n *severable) sever() {
+	for conn := range n.conns.Range {
+		_ = conn.(net.Conn).Close()
 	}
 }
 

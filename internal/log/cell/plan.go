@@ -45,9 +45,8 @@ type planner struct {
 	self   uint64
 	nodes  []*site.Node
 	health map[uint64]health
-	slow   map[uint64]bool
 	unsure map[uint64]bool
-	// passing holds the members that are slow, or silent but not yet for long. While the log has voters to spare, they keep their seats.
+	// passing holds the members that are silent, but not yet for long. While the log has voters to spare, they keep their seats.
 	passing map[uint64]bool
 	excused []uint64
 	// latest holds the Raft ID that each node was last heard to use.
@@ -105,7 +104,7 @@ func (p *planner) viable(roster *Roster) bool {
 func (p *planner) hasVotersToSpare(roster *Roster) bool {
 	well := 0
 	for _, id := range roster.Voters {
-		if p.health[id] != dead && !p.unsure[id] && !p.slow[id] {
+		if p.health[id] != dead && !p.unsure[id] {
 			well++
 		}
 	}
@@ -115,9 +114,9 @@ func (p *planner) hasVotersToSpare(roster *Roster) bool {
 // unfitness ranks the reasons not to have a member vote.
 func (p *planner) unfitness(id uint64) int {
 	node, counts := p.node(id), !slices.Contains(p.excused, id)
-	for rank, unfit := range []bool{p.health[id] == dead && counts, node == nil, node.GetLeaving(), p.slow[id] && counts} {
+	for rank, unfit := range []bool{p.health[id] == dead && counts, node == nil, node.GetLeaving()} {
 		if unfit {
-			return 4 - rank
+			return 3 - rank
 		}
 	}
 	return 0

@@ -216,6 +216,8 @@ func (r *replica) screen(from uint64, m *Message) bool {
 	switch kind := m.kind(); {
 	case kind == raftpb.MsgVote || kind == raftpb.MsgPreVote:
 		return r.screenCandidate(m)
+	case kind == raftpb.MsgVoteResp || kind == raftpb.MsgPreVoteResp:
+		r.ballot.hear(from, m)
 	case r.deposing.silences(m):
 		return false
 	case m.Term < r.term:

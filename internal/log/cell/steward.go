@@ -16,8 +16,6 @@ const (
 	deadAfter = 1500 * time.Millisecond
 	// seatKept is how long such a voter keeps its seat, unless it refuses calls or the log has no voter to spare.
 	seatKept = 30 * time.Second
-	// A demoted voter keeps its seat until mostOverdue calls to it were so late that an election which needed it might not end.
-	mostOverdue = 8
 	// maxLagEntries is how far behind a member may be and still count as current.
 	maxLagEntries = 2048
 )
@@ -89,7 +87,7 @@ func (r *replica) isPassing(id uint64) bool {
 	if l.raftID != 0 && l.raftID != id || l.refused && !wire.Silent(r.config.Peers.Node(l.node)) {
 		return false
 	}
-	return l.overdue < mostOverdue && (l.silentSince.IsZero() || r.lastBeat.Sub(l.silentSince) <= seatKept)
+	return l.silentSince.IsZero() || r.lastBeat.Sub(l.silentSince) <= seatKept
 }
 
 func (r *replica) unsure(id uint64) bool { return id != r.id && !r.linkTo(nodeOf(id)).sure }
@@ -118,12 +116,11 @@ func (r *replica) tend() {
 	}
 	plan := planner{
 		self: r.id, nodes: r.config.Peers.Members(),
-		health: map[uint64]health{}, slow: map[uint64]bool{}, unsure: map[uint64]bool{}, passing: map[uint64]bool{},
+		health: map[uint64]health{}, unsure: map[uint64]bool{}, passing: map[uint64]bool{},
 		latest: map[vault.NodeID]uint64{},
 	}
 	for id, p := range r.progress() {
-		plan.health[id], plan.slow[id], plan.unsure[id] = r.healthOf(id, p), r.slow(id), r.unsure(id)
-		plan.passing[id] = r.isPassing(id)
+		plan.health[id], plan.unsure[id], plan.passing[id] = r.healthOf(id, p), r.unsure(id), r.isPassing(id)
 	}
 	for node, l := range r.links {
 		plan.latest[node] = l.raftID

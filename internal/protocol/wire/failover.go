@@ -43,11 +43,18 @@ func (f failover) Call(ctx context.Context, method Spec, request, reply Message)
 	for _, c := range f {
 		if Down(c) {
 			deferred = append(deferred, c)
-		} else if Slow(c) {
-			deferred = slices.Insert(deferred, 0, c)
-		} else if tries.final(ctx, c.Call(ctx, method, request, reply)) {
-			return tries.outcome()
+			continue
 		}
+		if !Slow(c) {
+			err := callUntilDemoted(ctx, c, method, request, reply)
+			if tries.final(ctx, err) {
+				return tries.outcome()
+			}
+			if !errors.Is(err, errTooSlow) {
+				continue
+			}
+		}
+		deferred = slices.Insert(deferred, 0, c)
 	}
 	for _, c := range deferred {
 		if tries.final(ctx, c.Call(ctx, method, request, reply)) {

@@ -1,10 +1,12 @@
 package wire
 
 import (
+	"context"
 	"errors"
 	"strings"
 	"time"
 
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 )
 
@@ -13,7 +15,11 @@ const (
 	demotedWords = " is demoted, since it is slow"
 	// refusalMemory is how long a caller takes a node to be demoted on its own word.
 	refusalMemory = 5 * time.Second
+	// leaveAfter is the least time that a call is given at a node which is demoted meanwhile.
+	leaveAfter = SuspectAfter
 )
+
+var errTooSlow = errors.New("the node has been demoted, and has yet to answer")
 
 // Demoted is the refusal by which a node tells a caller from outside its cell to ask it last.
 func Demoted(name string) error { return vault.Errorf(vault.Unavailable, "%s%s", name, demotedWords) }
@@ -39,35 +45,22 @@ func (r *Remote) Slow() bool {
 // LatelySilent reports whether the node has come back from a silence, and so will be waited for longer in its next.
 func (r *Remote) LatelySilent() bool { return r.leeway.at(r.pool.now()) > 0 }
 
-// SetSlow demotes the node, or takes it back. Demoting it fails the calls that are
-// under way, as a broken connection would, so that their callers turn to other nodes.
-func (r *Remote) SetSlow(slow bool) {
-	if was := r.slow.Swap(slow); was || !slow {
-		return
-	}
-	r.mu.Lock()
-	open := r.lanes
-	r.mu.Unlock()
-	for _, c := range open {
-		if c == nil {
-			continue
-		}
-		end := ending{cause: c.unreachable(errors.New("it is too slow"))}
-		if c.mu.Lock(); c.closed || c.heavy { // only closing frees a caller who is stuck in a write
-			c.failLocked(end)
-		} else {
-			c.failCalls(end)
-		}
-	}
-}
+// SetSlow demotes the node, or takes it back. The calls that are under way go on.
+func (r *Remote) SetSlow(slow bool) { r.slow.Store(slow) }
 
-// HangUpOnClients closes every client's connection. They repeat their calls elsewhere.
-func (s *Server) HangUpOnClients() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for conn, c := range s.open {
-		if c != nil {
-			go func() { _ = conn.Close() }()
+// callUntilDemoted is for a call that another node could take. It gives up once the call is late and the node is demoted.
+func callUntilDemoted(ctx context.Context, c Caller, method Spec, request, reply Message) error {
+	ctx, leave := context.WithCancelCause(ctx)
+	defer leave(nil)
+	look := time.AfterFunc(leaveAfter, func() {
+		for !Slow(c) && pace.Sleep(ctx, tickInterval) {
 		}
+		leave(errTooSlow)
+	})
+	defer look.Stop()
+	err := c.Call(ctx, method, request, reply)
+	if err != nil && errors.Is(context.Cause(ctx), errTooSlow) { // work that was cut short gives no verdict
+		return unanswered{vault.Errorf(vault.Unknown, "%s: %w", method.Name, errTooSlow)}
 	}
+	return err
 }

@@ -12,6 +12,7 @@ import (
 // it did is not asked, with one exception. A node that does as much work as the busiest of them is busy, and its waits
 // for a processor do not count: its clients would only make the next node as busy.
 // A node is slow too if its replica is far further behind the log than theirs, since its backups wait for that.
+// Where nodes are late by turns, none is slow: its record must also be far worse than the median cellmate's.
 const (
 	judgedRounds = 8
 	lateRounds   = judgedRounds / 2
@@ -24,6 +25,8 @@ const (
 	// leastBehind is the same for its replica, which rests when it may, and a backlog is behindFactor times theirs.
 	leastBehind  = time.Second
 	behindFactor = 4
+	// A slow node's record is recordFactor times the usual one.
+	recordFactor = 6
 	// A probe waits for a processor so many times at the node that answers it.
 	waitsPerProbe = 4
 )
@@ -33,6 +36,9 @@ type reading struct {
 	id    vault.NodeID
 	waits []time.Duration // one for each round, the latest last
 	reply *ProbeReply     // nil if it has yet to answer
+	// record is how late it has been in the last minute or so. See records.go.
+	record  time.Duration
+	demoted bool
 }
 
 func (r reading) latest() time.Duration { return r.waits[len(r.waits)-1] }
@@ -65,11 +71,25 @@ func allowance(usual time.Duration, self reading, mates []reading) time.Duration
 	return leastLateness + site.Allowance(usual, 0) - site.LagAfter + late
 }
 
-// someLag reports whether a node was late in the last round. It may be this one, or its link may make all the others so.
-func someLag(self reading, mates []reading) bool {
+// lateAmong returns how late each cellmate was in the last round, which for most is 0, and whether this node was late itself.
+// If its own link is slow, all the others are late.
+func lateAmong(self reading, mates []reading) (by []time.Duration, own bool) {
 	waits := measure(mates, reading.latest)
-	usual := min(self.latest(), nthWorst(waits, len(waits)/2+1))
-	return max(self.latest(), slices.Max(waits)) > allowance(usual, self, mates)
+	allowed := allowance(min(self.latest(), nthWorst(waits, len(waits)/2+1)), self, mates)
+	return measure(mates, func(r reading) (late time.Duration) {
+		if r.latest() > allowed {
+			late = r.latest()
+		}
+		if r.behind() > leastBehind {
+			late += r.behind()
+		}
+		return late
+	}), self.latest() > allowed
+}
+
+// usualRecord is the median cellmate's.
+func usualRecord(mates []reading) time.Duration {
+	return nthWorst(measure(mates, func(r reading) time.Duration { return r.record }), len(mates)/2+1)
 }
 
 // slowAmong returns the cellmates that are slow.
@@ -85,7 +105,8 @@ func slowAmong(self reading, mates []reading) (slow []reading) {
 		if load := r.reply.GetLoad(); load == 0 || 3*load >= 2*busiest {
 			excused = waitsPerProbe * r.late()
 		}
-		if len(r.waits) >= leastRounds && (r.usual() > allowed+excused || r.behind() > backlog) {
+		standsOut := r.demoted || r.record >= recordFactor*usualRecord(mates)
+		if standsOut && len(r.waits) >= leastRounds && (r.usual() > allowed+excused || r.behind() > backlog) {
 			slow = append(slow, r)
 		}
 	}

@@ -3,6 +3,7 @@ package peers_test
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/pki"
@@ -180,12 +182,92 @@ func TestANodeThatIsSlowOnlyUnderLoadReturnsEverMoreSeldom(t *testing.T) {
 			if back := !nodes[2].Demoted(); loaded.Swap(back) != back && back {
 				returns++
 			}
-			_, _ = write.Call(t.Context(), nodes[0].Node(3), &peers.Ping{}) // its demotion fails the call
+			_, _ = write.Call(t.Context(), nodes[0].Node(3), &peers.Ping{})
 		}
 		require.Equal(t, 4, returns, "at the start, and after 10, 20 and 40 s")
 		loaded.Store(false)
 		time.Sleep(3 * time.Minute)
 		require.False(t, nodes[2].Demoted())
+	})
+}
+
+// ailingCell has node 0 write to its cellmates ten times a second. Each write, and each probe, takes a node as long as delay says.
+func ailingCell(t *testing.T, delay func(node int) time.Duration, test func(t *testing.T, nodes []*node, probes *atomic.Int64)) {
+	slowness := func(node int) *peers.Slowness { return slownessOf(func() { time.Sleep(delay(node)) }, 0) }
+	simulateCells(t, 1, 8, slowness, func(t *testing.T, _ *testnet.Memory, nodes []*node) {
+		var probes atomic.Int64
+		for i, n := range nodes {
+			write.Handle(n.server, func(_ context.Context, _ *vault.Identity, in *peers.Ping) (*peers.Ping, error) {
+				time.Sleep(delay(i))
+				return in, nil
+			})
+			n.server.Screen(func(_ *vault.Identity, method wire.Spec) error {
+				if method.Name == "peers.probe" {
+					probes.Add(1)
+				}
+				return nil
+			})
+		}
+		var writes sync.WaitGroup
+		ctx, stop := context.WithCancel(t.Context())
+		writes.Go(func() {
+			for pace.Sleep(ctx, 100*time.Millisecond) {
+				for _, member := range nodes[0].Members() {
+					writes.Go(func() {
+						_, err := write.Call(t.Context(), nodes[0].Node(member.NodeID()), &peers.Ping{})
+						assert.NoError(t, err, "a demotion fails no call")
+					})
+				}
+			}
+		})
+		test(t, nodes, &probes)
+		stop()
+		writes.Wait()
+		for _, n := range nodes {
+			n.Close()
+		}
+		time.Sleep(time.Hour) // the last probes end
+	})
+}
+
+func TestNodesThatAreSlowByTurnsAreNotDemotedAndSeldomProbed(t *testing.T) {
+	var worst atomic.Int64
+	delay := func(node int) time.Duration {
+		if turn := int(time.Now().Unix() / 2); node == turn%8 {
+			return 300 * time.Millisecond
+		} else if node == 2 {
+			return time.Duration(worst.Load())
+		}
+		return 0
+	}
+	ailingCell(t, delay, func(t *testing.T, nodes []*node, probes *atomic.Int64) {
+		time.Sleep(time.Minute)
+		probes.Store(0)
+		for range 60 {
+			time.Sleep(time.Second)
+			require.False(t, slices.ContainsFunc(nodes, (*node).Demoted))
+		}
+		require.Less(t, probes.Load(), int64(60*8*8*3), "three rounds a second")
+		worst.Store(int64(5 * time.Second))
+		time.Sleep(10 * time.Second)
+		require.True(t, nodes[2].Demoted(), "one that is far worse still is")
+	})
+}
+
+func TestACallThatAnotherNodeCouldTakeLeavesOneThatIsDemoted(t *testing.T) {
+	var worst atomic.Int64
+	delay := func(node int) time.Duration {
+		if node == 2 {
+			return time.Duration(worst.Load())
+		}
+		return 0
+	}
+	ailingCell(t, delay, func(t *testing.T, nodes []*node, _ *atomic.Int64) {
+		worst.Store(int64(time.Minute))
+		began := time.Now()
+		_, err := write.Call(t.Context(), site.Twin(nodes[10]), &peers.Ping{})
+		require.NoError(t, err)
+		require.Less(t, time.Since(began), time.Second)
 	})
 }
 

@@ -85,5 +85,5 @@ func (g *gauge) read() (reading, bool) {
 		wait = time.Since(g.sent)
 	}
 	g.waits = append(g.waits, wait)
-	return reading{id: g.id, waits: g.waits[max(len(g.waits)-judgedRounds, 0):], reply: g.reply}, true
+	return reading{id: g.id, waits: g.waits[max(len(g.waits)-judgedRounds, 0):], reply: g.reply, demoted: wire.Slow(g.to)}, true
 }

@@ -15,7 +15,8 @@ import (
 // finds slow last (see judge.go), and votes against them (see votes.go). A watch begins when the node's own work lags,
 // when a cellmate asks for one or votes, and every second or two while a cellmate is demoted.
 const (
-	roundGap = 50 * time.Millisecond
+	// Rounds are roundGap apart in a calm cell. Half of the usual record is added, so noisy hosts are seldom probed.
+	roundGap, longestRoundGap = 50 * time.Millisecond, 500 * time.Millisecond
 	// A watch ends after so many rounds without a lag, which is sooner if nobody else has seen one.
 	quietRounds, ownQuietRounds = judgedRounds, 3
 	// It ends after mostRounds, or after longestWatch if a node has yet to answer at all.
@@ -65,7 +66,7 @@ func (p *Peers) startWatch(own bool) {
 // watch runs one. If it is the node's own, and finds a lag, the cellmates are asked to watch too. They are not left to
 // wait for its verdict, which may be stuck behind a lost packet for seconds.
 func (p *Peers) watch(own bool) {
-	ctx, cancel := context.WithTimeout(p.life, longestWatch)
+	ctx, cancel := context.WithCancel(p.life)
 	defer cancel()
 	self, gauges := &gauge{id: p.identity.Node, to: p.local}, []*gauge(nil)
 	for _, member := range p.Members() {
@@ -73,12 +74,12 @@ func (p *Peers) watch(own bool) {
 			gauges = append(gauges, &gauge{id: mate.id, to: mate})
 		}
 	}
-	for round, quiet := 1, 0; quiet < quietRounds && (!own || quiet < ownQuietRounds); round++ {
+	for round, quiet, began := 1, 0, time.Now(); quiet < quietRounds && (!own || quiet < ownQuietRounds); round++ {
 		self.send(ctx)
 		for _, g := range gauges {
 			g.send(ctx)
 		}
-		if !pace.Sleep(ctx, roundGap) {
+		if !pace.Sleep(ctx, min(roundGap+p.records.usual(time.Now())/2, longestRoundGap)) {
 			return
 		}
 		p.lateness.Woke(time.Now()) // the answers that are here get read
@@ -87,7 +88,12 @@ func (p *Peers) watch(own bool) {
 		if !runs || len(mates) <= leastFellows {
 			return
 		}
-		if quiet++; someLag(mine, mates) {
+		late, lags := lateAmong(mine, mates)
+		p.records.note(time.Now(), mates, late)
+		for i, r := range mates {
+			lags = lags || late[i] > 0 && !r.demoted
+		}
+		if quiet++; lags {
 			if quiet = 0; own {
 				own = false
 				p.askCellToWatch()
@@ -96,7 +102,7 @@ func (p *Peers) watch(own bool) {
 		for _, r := range slowAmong(mine, mates) {
 			p.foundSlow(r)
 		}
-		if round >= mostRounds && allAnswered {
+		if round >= mostRounds && (allAnswered || time.Since(began) >= longestWatch) {
 			return
 		}
 	}
