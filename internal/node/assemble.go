@@ -31,6 +31,7 @@ import (
 	"github.com/lockvault/lockvault/internal/node/parking"
 	"github.com/lockvault/lockvault/internal/node/quota"
 	"github.com/lockvault/lockvault/internal/node/rebuild"
+	"github.com/lockvault/lockvault/internal/node/refile"
 	"github.com/lockvault/lockvault/internal/node/reshape"
 	"github.com/lockvault/lockvault/internal/node/shortage"
 	"github.com/lockvault/lockvault/internal/node/status"
@@ -348,6 +349,7 @@ func (n *node) openCatalog() (err error) {
 		Guard: n.guard,
 	})
 	identify.Register(identify.Config{Peers: n.gated, Log: n.rebuild.Settled(), Keys: n.keys, Logger: n.logger})
+	refile.Register(refile.Config{Peers: n.gated, Log: n.rebuild.Settled(), Logger: n.logger, Clients: n.clients})
 	cleaner, err := cleanup.New(cleanup.Config{
 		Peers: n.gated, Server: twinChecked{n}, Log: n.rebuild.Settled(), Clock: &n.clock, Logger: n.logger, Retention: keeper, Packs: n.repair,
 		SpaceIsLow: n.packs.SpaceIsLow, NoteUnkept: n.rebuild.NoteUnkept, Closings: cases.Closings,

@@ -143,6 +143,12 @@ func (m *machine) run(c *Command) ([]byte, error) {
 	case *Command_Tally:
 		m.tallyMore()
 		return nil, nil
+	case *Command_QueueSources:
+		m.queueSources()
+		return nil, nil
+	case *Command_Dequeue:
+		m.dequeue(op.Dequeue)
+		return nil, nil
 	case *Command_Tick:
 		return nil, m.tick(op.Tick)
 	case *Command_Epoch:
@@ -206,6 +212,9 @@ func (m *machine) run(c *Command) ([]byte, error) {
 		return nil, m.adoptPart(id, op.AdoptPart)
 	case *Command_Revise:
 		return nil, m.revise(id, op.Revise)
+	case *Command_Refile:
+		m.refileRoot(id, op.Refile)
+		return nil, nil
 	case *Command_Identify:
 		return nil, m.identify(id, op.Identify)
 	}

@@ -41,6 +41,9 @@ type Command struct {
 	//
 	//	*Command_Batch
 	//	*Command_Tally
+	//	*Command_QueueSources
+	//	*Command_Refile
+	//	*Command_Dequeue
 	//	*Command_Begin
 	//	*Command_Touch
 	//	*Command_Abort
@@ -177,6 +180,33 @@ func (x *Command) GetTally() bool {
 		}
 	}
 	return false
+}
+
+func (x *Command) GetQueueSources() bool {
+	if x != nil {
+		if x, ok := x.Op.(*Command_QueueSources); ok {
+			return x.QueueSources
+		}
+	}
+	return false
+}
+
+func (x *Command) GetRefile() *Refile {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Refile); ok {
+			return x.Refile
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetDequeue() *Queued {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Dequeue); ok {
+			return x.Dequeue
+		}
+	}
+	return nil
 }
 
 func (x *Command) GetBegin() *Begin {
@@ -579,6 +609,19 @@ type Command_Tally struct {
 	Tally bool `protobuf:"varint,2400,opt,name=tally,proto3,oneof"`
 }
 
+type Command_QueueSources struct {
+	// Level 4: queues the next sources for refiling, refiles one backup's refset, and takes a source off that queue.
+	QueueSources bool `protobuf:"varint,3400,opt,name=queue_sources,json=queueSources,proto3,oneof"`
+}
+
+type Command_Refile struct {
+	Refile *Refile `protobuf:"bytes,3401,opt,name=refile,proto3,oneof"`
+}
+
+type Command_Dequeue struct {
+	Dequeue *Queued `protobuf:"bytes,3402,opt,name=dequeue,proto3,oneof"`
+}
+
 type Command_Begin struct {
 	// At an upload's or a backup's home.
 	Begin *Begin `protobuf:"bytes,3,opt,name=begin,proto3,oneof"`
@@ -770,6 +813,12 @@ type Command_Identify struct {
 func (*Command_Batch) isCommand_Op() {}
 
 func (*Command_Tally) isCommand_Op() {}
+
+func (*Command_QueueSources) isCommand_Op() {}
+
+func (*Command_Refile) isCommand_Op() {}
+
+func (*Command_Dequeue) isCommand_Op() {}
 
 func (*Command_Begin) isCommand_Op() {}
 
@@ -1300,6 +1349,104 @@ func (x *Difference) GetEncoded() []byte {
 	return nil
 }
 
+// Refile moves a whole refset to the generation of its date, unless it is locked. It makes it a link if the difference fits.
+type Refile struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Difference    *Difference            `protobuf:"bytes,1,opt,name=difference,proto3" json:"difference,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Refile) Reset() {
+	*x = Refile{}
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Refile) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Refile) ProtoMessage() {}
+
+func (x *Refile) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Refile.ProtoReflect.Descriptor instead.
+func (*Refile) Descriptor() ([]byte, []int) {
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Refile) GetDifference() *Difference {
+	if x != nil {
+		return x.Difference
+	}
+	return nil
+}
+
+// Queued is a source that awaits refiling, since an index of the log.
+type Queued struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Source        string                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Queued) Reset() {
+	*x = Queued{}
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Queued) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Queued) ProtoMessage() {}
+
+func (x *Queued) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Queued.ProtoReflect.Descriptor instead.
+func (*Queued) Descriptor() ([]byte, []int) {
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Queued) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *Queued) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 // Stage holds one part of a refset that is too large for one command.
 type Stage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1312,7 +1459,7 @@ type Stage struct {
 
 func (x *Stage) Reset() {
 	*x = Stage{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[9]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1324,7 +1471,7 @@ func (x *Stage) String() string {
 func (*Stage) ProtoMessage() {}
 
 func (x *Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[9]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,7 +1484,7 @@ func (x *Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stage.ProtoReflect.Descriptor instead.
 func (*Stage) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{9}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Stage) GetNonce() uint64 {
@@ -1372,7 +1519,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[10]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1384,7 +1531,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[10]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1397,7 +1544,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{10}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Checkpoint) GetNumber() uint32 {
@@ -1437,7 +1584,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[11]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1449,7 +1596,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[11]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1462,7 +1609,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{11}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Commit) GetBackup() *Backup {
@@ -1540,7 +1687,7 @@ type BucketChanged struct {
 
 func (x *BucketChanged) Reset() {
 	*x = BucketChanged{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[12]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1552,7 +1699,7 @@ func (x *BucketChanged) String() string {
 func (*BucketChanged) ProtoMessage() {}
 
 func (x *BucketChanged) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[12]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1565,7 +1712,7 @@ func (x *BucketChanged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketChanged.ProtoReflect.Descriptor instead.
 func (*BucketChanged) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{12}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BucketChanged) GetSource() string {
@@ -1593,7 +1740,7 @@ type Measured struct {
 
 func (x *Measured) Reset() {
 	*x = Measured{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[13]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1605,7 +1752,7 @@ func (x *Measured) String() string {
 func (*Measured) ProtoMessage() {}
 
 func (x *Measured) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[13]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1618,7 +1765,7 @@ func (x *Measured) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Measured.ProtoReflect.Descriptor instead.
 func (*Measured) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{13}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Measured) GetSource() string {
@@ -1647,7 +1794,7 @@ type Measurement struct {
 
 func (x *Measurement) Reset() {
 	*x = Measurement{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[14]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1659,7 +1806,7 @@ func (x *Measurement) String() string {
 func (*Measurement) ProtoMessage() {}
 
 func (x *Measurement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[14]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1672,7 +1819,7 @@ func (x *Measurement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Measurement.ProtoReflect.Descriptor instead.
 func (*Measurement) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{14}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Measurement) GetPosition() []byte {
@@ -1711,7 +1858,7 @@ type Once struct {
 
 func (x *Once) Reset() {
 	*x = Once{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[15]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1723,7 +1870,7 @@ func (x *Once) String() string {
 func (*Once) ProtoMessage() {}
 
 func (x *Once) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[15]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1736,7 +1883,7 @@ func (x *Once) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Once.ProtoReflect.Descriptor instead.
 func (*Once) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{15}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Once) GetMembers() []byte {
@@ -1776,7 +1923,7 @@ type OpenGroup struct {
 
 func (x *OpenGroup) Reset() {
 	*x = OpenGroup{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[16]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1788,7 +1935,7 @@ func (x *OpenGroup) String() string {
 func (*OpenGroup) ProtoMessage() {}
 
 func (x *OpenGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[16]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1801,7 +1948,7 @@ func (x *OpenGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenGroup.ProtoReflect.Descriptor instead.
 func (*OpenGroup) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{16}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *OpenGroup) GetNode() uint32 {
@@ -1843,7 +1990,7 @@ type CutOff struct {
 
 func (x *CutOff) Reset() {
 	*x = CutOff{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[17]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1855,7 +2002,7 @@ func (x *CutOff) String() string {
 func (*CutOff) ProtoMessage() {}
 
 func (x *CutOff) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[17]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1868,7 +2015,7 @@ func (x *CutOff) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutOff.ProtoReflect.Descriptor instead.
 func (*CutOff) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{17}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CutOff) GetToken() uint64 {
@@ -1891,7 +2038,7 @@ type GroupMember struct {
 
 func (x *GroupMember) Reset() {
 	*x = GroupMember{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[18]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1903,7 +2050,7 @@ func (x *GroupMember) String() string {
 func (*GroupMember) ProtoMessage() {}
 
 func (x *GroupMember) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[18]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1916,7 +2063,7 @@ func (x *GroupMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupMember.ProtoReflect.Descriptor instead.
 func (*GroupMember) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{18}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GroupMember) GetId() []byte {
@@ -1957,7 +2104,7 @@ type CommitGroup struct {
 
 func (x *CommitGroup) Reset() {
 	*x = CommitGroup{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[19]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1969,7 +2116,7 @@ func (x *CommitGroup) String() string {
 func (*CommitGroup) ProtoMessage() {}
 
 func (x *CommitGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[19]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1982,7 +2129,7 @@ func (x *CommitGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitGroup.ProtoReflect.Descriptor instead.
 func (*CommitGroup) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{19}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CommitGroup) GetMembers() []*GroupCommit {
@@ -2003,7 +2150,7 @@ type GroupCommit struct {
 
 func (x *GroupCommit) Reset() {
 	*x = GroupCommit{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[20]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2015,7 +2162,7 @@ func (x *GroupCommit) String() string {
 func (*GroupCommit) ProtoMessage() {}
 
 func (x *GroupCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[20]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2028,7 +2175,7 @@ func (x *GroupCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupCommit.ProtoReflect.Descriptor instead.
 func (*GroupCommit) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{20}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GroupCommit) GetPlace() uint32 {
@@ -2056,7 +2203,7 @@ type Refusals struct {
 
 func (x *Refusals) Reset() {
 	*x = Refusals{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[21]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2068,7 +2215,7 @@ func (x *Refusals) String() string {
 func (*Refusals) ProtoMessage() {}
 
 func (x *Refusals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[21]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2081,7 +2228,7 @@ func (x *Refusals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusals.ProtoReflect.Descriptor instead.
 func (*Refusals) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{21}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Refusals) GetMembers() []uint32 {
@@ -2111,7 +2258,7 @@ type Refuse struct {
 
 func (x *Refuse) Reset() {
 	*x = Refuse{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[22]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2123,7 +2270,7 @@ func (x *Refuse) String() string {
 func (*Refuse) ProtoMessage() {}
 
 func (x *Refuse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[22]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2136,7 +2283,7 @@ func (x *Refuse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refuse.ProtoReflect.Descriptor instead.
 func (*Refuse) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{22}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Refuse) GetIntent() *Intent {
@@ -2183,7 +2330,7 @@ type Decide struct {
 
 func (x *Decide) Reset() {
 	*x = Decide{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[23]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2195,7 +2342,7 @@ func (x *Decide) String() string {
 func (*Decide) ProtoMessage() {}
 
 func (x *Decide) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[23]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2208,7 +2355,7 @@ func (x *Decide) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decide.ProtoReflect.Descriptor instead.
 func (*Decide) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{23}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Decide) GetIntent() *Intent {
@@ -2280,7 +2427,7 @@ type GroupDecide struct {
 
 func (x *GroupDecide) Reset() {
 	*x = GroupDecide{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[24]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2292,7 +2439,7 @@ func (x *GroupDecide) String() string {
 func (*GroupDecide) ProtoMessage() {}
 
 func (x *GroupDecide) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[24]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2305,7 +2452,7 @@ func (x *GroupDecide) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupDecide.ProtoReflect.Descriptor instead.
 func (*GroupDecide) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{24}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GroupDecide) GetId() []byte {
@@ -2358,7 +2505,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[25]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2370,7 +2517,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[25]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2383,7 +2530,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{25}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Decision) GetSequence() uint64 {
@@ -2451,7 +2598,7 @@ type Shredded struct {
 
 func (x *Shredded) Reset() {
 	*x = Shredded{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[26]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2463,7 +2610,7 @@ func (x *Shredded) String() string {
 func (*Shredded) ProtoMessage() {}
 
 func (x *Shredded) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[26]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2476,7 +2623,7 @@ func (x *Shredded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shredded.ProtoReflect.Descriptor instead.
 func (*Shredded) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{26}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{28}
 }
 
 // Finish records that both sites have.
@@ -2488,7 +2635,7 @@ type Finish struct {
 
 func (x *Finish) Reset() {
 	*x = Finish{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[27]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2500,7 +2647,7 @@ func (x *Finish) String() string {
 func (*Finish) ProtoMessage() {}
 
 func (x *Finish) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[27]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2513,7 +2660,7 @@ func (x *Finish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finish.ProtoReflect.Descriptor instead.
 func (*Finish) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{27}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{29}
 }
 
 // Revise changes what only this site knows of a backup, if its revision is still the one named.
@@ -2533,7 +2680,7 @@ type Revise struct {
 
 func (x *Revise) Reset() {
 	*x = Revise{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[28]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2545,7 +2692,7 @@ func (x *Revise) String() string {
 func (*Revise) ProtoMessage() {}
 
 func (x *Revise) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[28]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2558,7 +2705,7 @@ func (x *Revise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revise.ProtoReflect.Descriptor instead.
 func (*Revise) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{28}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Revise) GetRevision() uint64 {
@@ -2664,7 +2811,7 @@ type Tick struct {
 
 func (x *Tick) Reset() {
 	*x = Tick{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[29]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2676,7 +2823,7 @@ func (x *Tick) String() string {
 func (*Tick) ProtoMessage() {}
 
 func (x *Tick) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[29]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2689,7 +2836,7 @@ func (x *Tick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tick.ProtoReflect.Descriptor instead.
 func (*Tick) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{29}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Tick) GetTerm() uint64 {
@@ -2770,7 +2917,7 @@ type Note struct {
 
 func (x *Note) Reset() {
 	*x = Note{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[30]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2782,7 +2929,7 @@ func (x *Note) String() string {
 func (*Note) ProtoMessage() {}
 
 func (x *Note) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[30]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2795,7 +2942,7 @@ func (x *Note) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Note.ProtoReflect.Descriptor instead.
 func (*Note) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{30}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Note) GetNonce() uint64 {
@@ -2837,7 +2984,7 @@ type Ration struct {
 
 func (x *Ration) Reset() {
 	*x = Ration{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[31]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2849,7 +2996,7 @@ func (x *Ration) String() string {
 func (*Ration) ProtoMessage() {}
 
 func (x *Ration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[31]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2862,7 +3009,7 @@ func (x *Ration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ration.ProtoReflect.Descriptor instead.
 func (*Ration) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{31}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Ration) GetSource() string {
@@ -2895,7 +3042,7 @@ type Mirror struct {
 
 func (x *Mirror) Reset() {
 	*x = Mirror{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[32]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2907,7 +3054,7 @@ func (x *Mirror) String() string {
 func (*Mirror) ProtoMessage() {}
 
 func (x *Mirror) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[32]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2920,7 +3067,7 @@ func (x *Mirror) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mirror.ProtoReflect.Descriptor instead.
 func (*Mirror) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{32}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Mirror) GetEntries() [][]byte {
@@ -2962,7 +3109,7 @@ type Copied struct {
 
 func (x *Copied) Reset() {
 	*x = Copied{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[33]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2974,7 +3121,7 @@ func (x *Copied) String() string {
 func (*Copied) ProtoMessage() {}
 
 func (x *Copied) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[33]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2987,7 +3134,7 @@ func (x *Copied) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copied.ProtoReflect.Descriptor instead.
 func (*Copied) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{33}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Copied) GetEntries() uint64 {
@@ -3039,7 +3186,7 @@ type Adopt struct {
 
 func (x *Adopt) Reset() {
 	*x = Adopt{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[34]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3051,7 +3198,7 @@ func (x *Adopt) String() string {
 func (*Adopt) ProtoMessage() {}
 
 func (x *Adopt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[34]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3064,7 +3211,7 @@ func (x *Adopt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Adopt.ProtoReflect.Descriptor instead.
 func (*Adopt) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{34}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Adopt) GetBackup() *Backup {
@@ -3176,7 +3323,7 @@ type Settled struct {
 
 func (x *Settled) Reset() {
 	*x = Settled{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[35]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3188,7 +3335,7 @@ func (x *Settled) String() string {
 func (*Settled) ProtoMessage() {}
 
 func (x *Settled) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[35]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3201,7 +3348,7 @@ func (x *Settled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settled.ProtoReflect.Descriptor instead.
 func (*Settled) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{35}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Settled) GetCommitted() []byte {
@@ -3231,7 +3378,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[36]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3243,7 +3390,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[36]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3256,7 +3403,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{36}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Release) GetCounts() bool {
@@ -3289,7 +3436,7 @@ type GoAlone struct {
 
 func (x *GoAlone) Reset() {
 	*x = GoAlone{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[37]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3301,7 +3448,7 @@ func (x *GoAlone) String() string {
 func (*GoAlone) ProtoMessage() {}
 
 func (x *GoAlone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[37]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3314,7 +3461,7 @@ func (x *GoAlone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GoAlone.ProtoReflect.Descriptor instead.
 func (*GoAlone) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{37}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{39}
 }
 
 // Expect opens an upload for a parked backup, and makes all of its refs roots. Its result is the Upload.
@@ -3328,7 +3475,7 @@ type Expect struct {
 
 func (x *Expect) Reset() {
 	*x = Expect{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[38]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3340,7 +3487,7 @@ func (x *Expect) String() string {
 func (*Expect) ProtoMessage() {}
 
 func (x *Expect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[38]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3353,7 +3500,7 @@ func (x *Expect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expect.ProtoReflect.Descriptor instead.
 func (*Expect) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{38}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Expect) GetSource() string {
@@ -3385,7 +3532,7 @@ type Unpark struct {
 
 func (x *Unpark) Reset() {
 	*x = Unpark{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[39]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3397,7 +3544,7 @@ func (x *Unpark) String() string {
 func (*Unpark) ProtoMessage() {}
 
 func (x *Unpark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[39]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3410,7 +3557,7 @@ func (x *Unpark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unpark.ProtoReflect.Descriptor instead.
 func (*Unpark) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{39}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Unpark) GetDate() int64 {
@@ -3459,7 +3606,7 @@ type Clocks struct {
 
 func (x *Clocks) Reset() {
 	*x = Clocks{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[40]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3471,7 +3618,7 @@ func (x *Clocks) String() string {
 func (*Clocks) ProtoMessage() {}
 
 func (x *Clocks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[40]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3484,7 +3631,7 @@ func (x *Clocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clocks.ProtoReflect.Descriptor instead.
 func (*Clocks) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{40}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Clocks) GetMaxSkew() int64 {
@@ -3512,7 +3659,7 @@ type DropParked struct {
 
 func (x *DropParked) Reset() {
 	*x = DropParked{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[41]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3524,7 +3671,7 @@ func (x *DropParked) String() string {
 func (*DropParked) ProtoMessage() {}
 
 func (x *DropParked) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[41]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3537,7 +3684,7 @@ func (x *DropParked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropParked.ProtoReflect.Descriptor instead.
 func (*DropParked) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{41}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *DropParked) GetAborted() *audit.Event {
@@ -3551,7 +3698,7 @@ var File_internal_log_catalog_commands_proto protoreflect.FileDescriptor
 
 const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\n" +
-	"#internal/log/catalog/commands.proto\x12\x11lockvault.catalog\x1a\"internal/formats/audit/event.proto\x1a\"internal/log/catalog/records.proto\x1a\"internal/protocol/api/ticket.proto\"\x9e\x14\n" +
+	"#internal/log/catalog/commands.proto\x12\x11lockvault.catalog\x1a\"internal/formats/audit/event.proto\x1a\"internal/log/catalog/records.proto\x1a\"internal/protocol/api/ticket.proto\"\xb4\x15\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x19\n" +
 	"\x05fence\x18\" \x01(\x06H\x01R\x05fence\x88\x01\x01\x12\x1a\n" +
@@ -3559,7 +3706,10 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticket\x12\"\n" +
 	"\fages_parents\x18\xac\a \x01(\bR\vagesParents\x120\n" +
 	"\x05batch\x18\x02 \x01(\v2\x18.lockvault.catalog.BatchH\x00R\x05batch\x12\x17\n" +
-	"\x05tally\x18\xe0\x12 \x01(\bH\x00R\x05tally\x120\n" +
+	"\x05tally\x18\xe0\x12 \x01(\bH\x00R\x05tally\x12&\n" +
+	"\rqueue_sources\x18\xc8\x1a \x01(\bH\x00R\fqueueSources\x124\n" +
+	"\x06refile\x18\xc9\x1a \x01(\v2\x19.lockvault.catalog.RefileH\x00R\x06refile\x126\n" +
+	"\adequeue\x18\xca\x1a \x01(\v2\x19.lockvault.catalog.QueuedH\x00R\adequeue\x120\n" +
 	"\x05begin\x18\x03 \x01(\v2\x18.lockvault.catalog.BeginH\x00R\x05begin\x120\n" +
 	"\x05touch\x18\x04 \x01(\v2\x18.lockvault.catalog.TouchH\x00R\x05touch\x120\n" +
 	"\x05abort\x18\x05 \x01(\v2\x18.lockvault.catalog.AbortH\x00R\x05abort\x123\n" +
@@ -3644,7 +3794,14 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\n" +
 	"Difference\x12\x12\n" +
 	"\x04base\x18\x01 \x01(\fR\x04base\x12\x18\n" +
-	"\aencoded\x18\x02 \x01(\fR\aencoded\"E\n" +
+	"\aencoded\x18\x02 \x01(\fR\aencoded\"G\n" +
+	"\x06Refile\x12=\n" +
+	"\n" +
+	"difference\x18\x01 \x01(\v2\x1d.lockvault.catalog.DifferenceR\n" +
+	"difference\"6\n" +
+	"\x06Queued\x12\x16\n" +
+	"\x06source\x18\x01 \x01(\tR\x06source\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"E\n" +
 	"\x05Stage\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04part\x18\x02 \x01(\rR\x04part\x12\x12\n" +
@@ -3819,7 +3976,7 @@ func file_internal_log_catalog_commands_proto_rawDescGZIP() []byte {
 	return file_internal_log_catalog_commands_proto_rawDescData
 }
 
-var file_internal_log_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_internal_log_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_internal_log_catalog_commands_proto_goTypes = []any{
 	(*Command)(nil),       // 0: lockvault.catalog.Command
 	(*Batch)(nil),         // 1: lockvault.catalog.Batch
@@ -3830,143 +3987,148 @@ var file_internal_log_catalog_commands_proto_goTypes = []any{
 	(*Abort)(nil),         // 6: lockvault.catalog.Abort
 	(*Parts)(nil),         // 7: lockvault.catalog.Parts
 	(*Difference)(nil),    // 8: lockvault.catalog.Difference
-	(*Stage)(nil),         // 9: lockvault.catalog.Stage
-	(*Checkpoint)(nil),    // 10: lockvault.catalog.Checkpoint
-	(*Commit)(nil),        // 11: lockvault.catalog.Commit
-	(*BucketChanged)(nil), // 12: lockvault.catalog.BucketChanged
-	(*Measured)(nil),      // 13: lockvault.catalog.Measured
-	(*Measurement)(nil),   // 14: lockvault.catalog.Measurement
-	(*Once)(nil),          // 15: lockvault.catalog.Once
-	(*OpenGroup)(nil),     // 16: lockvault.catalog.OpenGroup
-	(*CutOff)(nil),        // 17: lockvault.catalog.CutOff
-	(*GroupMember)(nil),   // 18: lockvault.catalog.GroupMember
-	(*CommitGroup)(nil),   // 19: lockvault.catalog.CommitGroup
-	(*GroupCommit)(nil),   // 20: lockvault.catalog.GroupCommit
-	(*Refusals)(nil),      // 21: lockvault.catalog.Refusals
-	(*Refuse)(nil),        // 22: lockvault.catalog.Refuse
-	(*Decide)(nil),        // 23: lockvault.catalog.Decide
-	(*GroupDecide)(nil),   // 24: lockvault.catalog.GroupDecide
-	(*Decision)(nil),      // 25: lockvault.catalog.Decision
-	(*Shredded)(nil),      // 26: lockvault.catalog.Shredded
-	(*Finish)(nil),        // 27: lockvault.catalog.Finish
-	(*Revise)(nil),        // 28: lockvault.catalog.Revise
-	(*Tick)(nil),          // 29: lockvault.catalog.Tick
-	(*Note)(nil),          // 30: lockvault.catalog.Note
-	(*Ration)(nil),        // 31: lockvault.catalog.Ration
-	(*Mirror)(nil),        // 32: lockvault.catalog.Mirror
-	(*Copied)(nil),        // 33: lockvault.catalog.Copied
-	(*Adopt)(nil),         // 34: lockvault.catalog.Adopt
-	(*Settled)(nil),       // 35: lockvault.catalog.Settled
-	(*Release)(nil),       // 36: lockvault.catalog.Release
-	(*GoAlone)(nil),       // 37: lockvault.catalog.GoAlone
-	(*Expect)(nil),        // 38: lockvault.catalog.Expect
-	(*Unpark)(nil),        // 39: lockvault.catalog.Unpark
-	(*Clocks)(nil),        // 40: lockvault.catalog.Clocks
-	(*DropParked)(nil),    // 41: lockvault.catalog.DropParked
-	(*api.Ticket)(nil),    // 42: lockvault.api.Ticket
-	(*Intent)(nil),        // 43: lockvault.catalog.Intent
-	(*Upload)(nil),        // 44: lockvault.catalog.Upload
-	(*Bucket)(nil),        // 45: lockvault.catalog.Bucket
-	(*SourceHolds)(nil),   // 46: lockvault.catalog.SourceHolds
-	(*audit.Event)(nil),   // 47: lockvault.audit.Event
-	(*LoneHold)(nil),      // 48: lockvault.catalog.LoneHold
-	(*LoneHolds)(nil),     // 49: lockvault.catalog.LoneHolds
-	(*Identity)(nil),      // 50: lockvault.catalog.Identity
-	(*Backup)(nil),        // 51: lockvault.catalog.Backup
-	(*Size)(nil),          // 52: lockvault.catalog.Size
-	(*Refusal)(nil),       // 53: lockvault.catalog.Refusal
-	(*History)(nil),       // 54: lockvault.catalog.History
-	(*Wrap)(nil),          // 55: lockvault.catalog.Wrap
-	(*audit.Seal)(nil),    // 56: lockvault.audit.Seal
+	(*Refile)(nil),        // 9: lockvault.catalog.Refile
+	(*Queued)(nil),        // 10: lockvault.catalog.Queued
+	(*Stage)(nil),         // 11: lockvault.catalog.Stage
+	(*Checkpoint)(nil),    // 12: lockvault.catalog.Checkpoint
+	(*Commit)(nil),        // 13: lockvault.catalog.Commit
+	(*BucketChanged)(nil), // 14: lockvault.catalog.BucketChanged
+	(*Measured)(nil),      // 15: lockvault.catalog.Measured
+	(*Measurement)(nil),   // 16: lockvault.catalog.Measurement
+	(*Once)(nil),          // 17: lockvault.catalog.Once
+	(*OpenGroup)(nil),     // 18: lockvault.catalog.OpenGroup
+	(*CutOff)(nil),        // 19: lockvault.catalog.CutOff
+	(*GroupMember)(nil),   // 20: lockvault.catalog.GroupMember
+	(*CommitGroup)(nil),   // 21: lockvault.catalog.CommitGroup
+	(*GroupCommit)(nil),   // 22: lockvault.catalog.GroupCommit
+	(*Refusals)(nil),      // 23: lockvault.catalog.Refusals
+	(*Refuse)(nil),        // 24: lockvault.catalog.Refuse
+	(*Decide)(nil),        // 25: lockvault.catalog.Decide
+	(*GroupDecide)(nil),   // 26: lockvault.catalog.GroupDecide
+	(*Decision)(nil),      // 27: lockvault.catalog.Decision
+	(*Shredded)(nil),      // 28: lockvault.catalog.Shredded
+	(*Finish)(nil),        // 29: lockvault.catalog.Finish
+	(*Revise)(nil),        // 30: lockvault.catalog.Revise
+	(*Tick)(nil),          // 31: lockvault.catalog.Tick
+	(*Note)(nil),          // 32: lockvault.catalog.Note
+	(*Ration)(nil),        // 33: lockvault.catalog.Ration
+	(*Mirror)(nil),        // 34: lockvault.catalog.Mirror
+	(*Copied)(nil),        // 35: lockvault.catalog.Copied
+	(*Adopt)(nil),         // 36: lockvault.catalog.Adopt
+	(*Settled)(nil),       // 37: lockvault.catalog.Settled
+	(*Release)(nil),       // 38: lockvault.catalog.Release
+	(*GoAlone)(nil),       // 39: lockvault.catalog.GoAlone
+	(*Expect)(nil),        // 40: lockvault.catalog.Expect
+	(*Unpark)(nil),        // 41: lockvault.catalog.Unpark
+	(*Clocks)(nil),        // 42: lockvault.catalog.Clocks
+	(*DropParked)(nil),    // 43: lockvault.catalog.DropParked
+	(*api.Ticket)(nil),    // 44: lockvault.api.Ticket
+	(*Intent)(nil),        // 45: lockvault.catalog.Intent
+	(*Upload)(nil),        // 46: lockvault.catalog.Upload
+	(*Bucket)(nil),        // 47: lockvault.catalog.Bucket
+	(*SourceHolds)(nil),   // 48: lockvault.catalog.SourceHolds
+	(*audit.Event)(nil),   // 49: lockvault.audit.Event
+	(*LoneHold)(nil),      // 50: lockvault.catalog.LoneHold
+	(*LoneHolds)(nil),     // 51: lockvault.catalog.LoneHolds
+	(*Identity)(nil),      // 52: lockvault.catalog.Identity
+	(*Backup)(nil),        // 53: lockvault.catalog.Backup
+	(*Size)(nil),          // 54: lockvault.catalog.Size
+	(*Refusal)(nil),       // 55: lockvault.catalog.Refusal
+	(*History)(nil),       // 56: lockvault.catalog.History
+	(*Wrap)(nil),          // 57: lockvault.catalog.Wrap
+	(*audit.Seal)(nil),    // 58: lockvault.audit.Seal
 }
 var file_internal_log_catalog_commands_proto_depIdxs = []int32{
-	42, // 0: lockvault.catalog.Command.ticket:type_name -> lockvault.api.Ticket
+	44, // 0: lockvault.catalog.Command.ticket:type_name -> lockvault.api.Ticket
 	1,  // 1: lockvault.catalog.Command.batch:type_name -> lockvault.catalog.Batch
-	4,  // 2: lockvault.catalog.Command.begin:type_name -> lockvault.catalog.Begin
-	5,  // 3: lockvault.catalog.Command.touch:type_name -> lockvault.catalog.Touch
-	6,  // 4: lockvault.catalog.Command.abort:type_name -> lockvault.catalog.Abort
-	11, // 5: lockvault.catalog.Command.commit:type_name -> lockvault.catalog.Commit
-	43, // 6: lockvault.catalog.Command.intend:type_name -> lockvault.catalog.Intent
-	22, // 7: lockvault.catalog.Command.refuse:type_name -> lockvault.catalog.Refuse
-	25, // 8: lockvault.catalog.Command.settle:type_name -> lockvault.catalog.Decision
-	27, // 9: lockvault.catalog.Command.finish:type_name -> lockvault.catalog.Finish
-	19, // 10: lockvault.catalog.Command.commit_group:type_name -> lockvault.catalog.CommitGroup
-	44, // 11: lockvault.catalog.Command.join:type_name -> lockvault.catalog.Upload
-	45, // 12: lockvault.catalog.Command.reserve_name:type_name -> lockvault.catalog.Bucket
-	23, // 13: lockvault.catalog.Command.decide:type_name -> lockvault.catalog.Decide
-	9,  // 14: lockvault.catalog.Command.stage:type_name -> lockvault.catalog.Stage
-	10, // 15: lockvault.catalog.Command.checkpoint:type_name -> lockvault.catalog.Checkpoint
-	26, // 16: lockvault.catalog.Command.shredded:type_name -> lockvault.catalog.Shredded
-	28, // 17: lockvault.catalog.Command.revise:type_name -> lockvault.catalog.Revise
-	29, // 18: lockvault.catalog.Command.tick:type_name -> lockvault.catalog.Tick
-	30, // 19: lockvault.catalog.Command.note:type_name -> lockvault.catalog.Note
-	32, // 20: lockvault.catalog.Command.mirror:type_name -> lockvault.catalog.Mirror
-	16, // 21: lockvault.catalog.Command.open_group:type_name -> lockvault.catalog.OpenGroup
-	17, // 22: lockvault.catalog.Command.cut_off:type_name -> lockvault.catalog.CutOff
-	33, // 23: lockvault.catalog.Command.trail_copied:type_name -> lockvault.catalog.Copied
-	46, // 24: lockvault.catalog.Command.source_holds:type_name -> lockvault.catalog.SourceHolds
-	13, // 25: lockvault.catalog.Command.measured:type_name -> lockvault.catalog.Measured
-	12, // 26: lockvault.catalog.Command.bucket_changed:type_name -> lockvault.catalog.BucketChanged
-	34, // 27: lockvault.catalog.Command.adopt:type_name -> lockvault.catalog.Adopt
-	9,  // 28: lockvault.catalog.Command.adopt_part:type_name -> lockvault.catalog.Stage
-	32, // 29: lockvault.catalog.Command.recover_trail:type_name -> lockvault.catalog.Mirror
-	37, // 30: lockvault.catalog.Command.go_alone:type_name -> lockvault.catalog.GoAlone
-	11, // 31: lockvault.catalog.Command.park:type_name -> lockvault.catalog.Commit
-	39, // 32: lockvault.catalog.Command.unpark:type_name -> lockvault.catalog.Unpark
-	47, // 33: lockvault.catalog.Command.await_officer:type_name -> lockvault.audit.Event
-	41, // 34: lockvault.catalog.Command.drop_parked:type_name -> lockvault.catalog.DropParked
-	38, // 35: lockvault.catalog.Command.expect:type_name -> lockvault.catalog.Expect
-	48, // 36: lockvault.catalog.Command.hold_alone:type_name -> lockvault.catalog.LoneHold
-	49, // 37: lockvault.catalog.Command.merge_holds:type_name -> lockvault.catalog.LoneHolds
-	36, // 38: lockvault.catalog.Command.release:type_name -> lockvault.catalog.Release
-	50, // 39: lockvault.catalog.Command.identify:type_name -> lockvault.catalog.Identity
-	0,  // 40: lockvault.catalog.Batch.commands:type_name -> lockvault.catalog.Command
-	3,  // 41: lockvault.catalog.Results.results:type_name -> lockvault.catalog.Result
-	44, // 42: lockvault.catalog.Begin.upload:type_name -> lockvault.catalog.Upload
-	8,  // 43: lockvault.catalog.Parts.difference:type_name -> lockvault.catalog.Difference
-	7,  // 44: lockvault.catalog.Checkpoint.refs:type_name -> lockvault.catalog.Parts
-	51, // 45: lockvault.catalog.Commit.backup:type_name -> lockvault.catalog.Backup
-	7,  // 46: lockvault.catalog.Commit.refs:type_name -> lockvault.catalog.Parts
-	42, // 47: lockvault.catalog.Commit.ticket:type_name -> lockvault.api.Ticket
-	15, // 48: lockvault.catalog.Commit.once:type_name -> lockvault.catalog.Once
-	14, // 49: lockvault.catalog.Measured.shares:type_name -> lockvault.catalog.Measurement
-	52, // 50: lockvault.catalog.Measurement.added:type_name -> lockvault.catalog.Size
-	18, // 51: lockvault.catalog.OpenGroup.members:type_name -> lockvault.catalog.GroupMember
-	20, // 52: lockvault.catalog.CommitGroup.members:type_name -> lockvault.catalog.GroupCommit
-	11, // 53: lockvault.catalog.GroupCommit.commit:type_name -> lockvault.catalog.Commit
-	53, // 54: lockvault.catalog.Refusals.refusals:type_name -> lockvault.catalog.Refusal
-	43, // 55: lockvault.catalog.Refuse.intent:type_name -> lockvault.catalog.Intent
-	53, // 56: lockvault.catalog.Refuse.refusal:type_name -> lockvault.catalog.Refusal
-	43, // 57: lockvault.catalog.Decide.intent:type_name -> lockvault.catalog.Intent
-	51, // 58: lockvault.catalog.Decide.backup:type_name -> lockvault.catalog.Backup
-	7,  // 59: lockvault.catalog.Decide.refs:type_name -> lockvault.catalog.Parts
-	24, // 60: lockvault.catalog.Decide.members:type_name -> lockvault.catalog.GroupDecide
-	51, // 61: lockvault.catalog.Decide.standing:type_name -> lockvault.catalog.Backup
-	51, // 62: lockvault.catalog.GroupDecide.backup:type_name -> lockvault.catalog.Backup
-	8,  // 63: lockvault.catalog.GroupDecide.difference:type_name -> lockvault.catalog.Difference
-	53, // 64: lockvault.catalog.Decision.refusal:type_name -> lockvault.catalog.Refusal
-	54, // 65: lockvault.catalog.Decision.history:type_name -> lockvault.catalog.History
-	51, // 66: lockvault.catalog.Decision.ahead:type_name -> lockvault.catalog.Backup
-	55, // 67: lockvault.catalog.Revise.switch_secret:type_name -> lockvault.catalog.Wrap
-	47, // 68: lockvault.catalog.Note.event:type_name -> lockvault.audit.Event
-	31, // 69: lockvault.catalog.Note.ration:type_name -> lockvault.catalog.Ration
-	56, // 70: lockvault.catalog.Mirror.seal:type_name -> lockvault.audit.Seal
-	51, // 71: lockvault.catalog.Adopt.backup:type_name -> lockvault.catalog.Backup
-	7,  // 72: lockvault.catalog.Adopt.refs:type_name -> lockvault.catalog.Parts
-	47, // 73: lockvault.catalog.Adopt.events:type_name -> lockvault.audit.Event
-	43, // 74: lockvault.catalog.Adopt.pending:type_name -> lockvault.catalog.Intent
-	47, // 75: lockvault.catalog.Adopt.reinstate:type_name -> lockvault.audit.Event
-	35, // 76: lockvault.catalog.Adopt.settled:type_name -> lockvault.catalog.Settled
-	7,  // 77: lockvault.catalog.Expect.refs:type_name -> lockvault.catalog.Parts
-	55, // 78: lockvault.catalog.Unpark.twins_wrap:type_name -> lockvault.catalog.Wrap
-	15, // 79: lockvault.catalog.Unpark.once:type_name -> lockvault.catalog.Once
-	40, // 80: lockvault.catalog.Unpark.clocks:type_name -> lockvault.catalog.Clocks
-	47, // 81: lockvault.catalog.DropParked.aborted:type_name -> lockvault.audit.Event
-	82, // [82:82] is the sub-list for method output_type
-	82, // [82:82] is the sub-list for method input_type
-	82, // [82:82] is the sub-list for extension type_name
-	82, // [82:82] is the sub-list for extension extendee
-	0,  // [0:82] is the sub-list for field type_name
+	9,  // 2: lockvault.catalog.Command.refile:type_name -> lockvault.catalog.Refile
+	10, // 3: lockvault.catalog.Command.dequeue:type_name -> lockvault.catalog.Queued
+	4,  // 4: lockvault.catalog.Command.begin:type_name -> lockvault.catalog.Begin
+	5,  // 5: lockvault.catalog.Command.touch:type_name -> lockvault.catalog.Touch
+	6,  // 6: lockvault.catalog.Command.abort:type_name -> lockvault.catalog.Abort
+	13, // 7: lockvault.catalog.Command.commit:type_name -> lockvault.catalog.Commit
+	45, // 8: lockvault.catalog.Command.intend:type_name -> lockvault.catalog.Intent
+	24, // 9: lockvault.catalog.Command.refuse:type_name -> lockvault.catalog.Refuse
+	27, // 10: lockvault.catalog.Command.settle:type_name -> lockvault.catalog.Decision
+	29, // 11: lockvault.catalog.Command.finish:type_name -> lockvault.catalog.Finish
+	21, // 12: lockvault.catalog.Command.commit_group:type_name -> lockvault.catalog.CommitGroup
+	46, // 13: lockvault.catalog.Command.join:type_name -> lockvault.catalog.Upload
+	47, // 14: lockvault.catalog.Command.reserve_name:type_name -> lockvault.catalog.Bucket
+	25, // 15: lockvault.catalog.Command.decide:type_name -> lockvault.catalog.Decide
+	11, // 16: lockvault.catalog.Command.stage:type_name -> lockvault.catalog.Stage
+	12, // 17: lockvault.catalog.Command.checkpoint:type_name -> lockvault.catalog.Checkpoint
+	28, // 18: lockvault.catalog.Command.shredded:type_name -> lockvault.catalog.Shredded
+	30, // 19: lockvault.catalog.Command.revise:type_name -> lockvault.catalog.Revise
+	31, // 20: lockvault.catalog.Command.tick:type_name -> lockvault.catalog.Tick
+	32, // 21: lockvault.catalog.Command.note:type_name -> lockvault.catalog.Note
+	34, // 22: lockvault.catalog.Command.mirror:type_name -> lockvault.catalog.Mirror
+	18, // 23: lockvault.catalog.Command.open_group:type_name -> lockvault.catalog.OpenGroup
+	19, // 24: lockvault.catalog.Command.cut_off:type_name -> lockvault.catalog.CutOff
+	35, // 25: lockvault.catalog.Command.trail_copied:type_name -> lockvault.catalog.Copied
+	48, // 26: lockvault.catalog.Command.source_holds:type_name -> lockvault.catalog.SourceHolds
+	15, // 27: lockvault.catalog.Command.measured:type_name -> lockvault.catalog.Measured
+	14, // 28: lockvault.catalog.Command.bucket_changed:type_name -> lockvault.catalog.BucketChanged
+	36, // 29: lockvault.catalog.Command.adopt:type_name -> lockvault.catalog.Adopt
+	11, // 30: lockvault.catalog.Command.adopt_part:type_name -> lockvault.catalog.Stage
+	34, // 31: lockvault.catalog.Command.recover_trail:type_name -> lockvault.catalog.Mirror
+	39, // 32: lockvault.catalog.Command.go_alone:type_name -> lockvault.catalog.GoAlone
+	13, // 33: lockvault.catalog.Command.park:type_name -> lockvault.catalog.Commit
+	41, // 34: lockvault.catalog.Command.unpark:type_name -> lockvault.catalog.Unpark
+	49, // 35: lockvault.catalog.Command.await_officer:type_name -> lockvault.audit.Event
+	43, // 36: lockvault.catalog.Command.drop_parked:type_name -> lockvault.catalog.DropParked
+	40, // 37: lockvault.catalog.Command.expect:type_name -> lockvault.catalog.Expect
+	50, // 38: lockvault.catalog.Command.hold_alone:type_name -> lockvault.catalog.LoneHold
+	51, // 39: lockvault.catalog.Command.merge_holds:type_name -> lockvault.catalog.LoneHolds
+	38, // 40: lockvault.catalog.Command.release:type_name -> lockvault.catalog.Release
+	52, // 41: lockvault.catalog.Command.identify:type_name -> lockvault.catalog.Identity
+	0,  // 42: lockvault.catalog.Batch.commands:type_name -> lockvault.catalog.Command
+	3,  // 43: lockvault.catalog.Results.results:type_name -> lockvault.catalog.Result
+	46, // 44: lockvault.catalog.Begin.upload:type_name -> lockvault.catalog.Upload
+	8,  // 45: lockvault.catalog.Parts.difference:type_name -> lockvault.catalog.Difference
+	8,  // 46: lockvault.catalog.Refile.difference:type_name -> lockvault.catalog.Difference
+	7,  // 47: lockvault.catalog.Checkpoint.refs:type_name -> lockvault.catalog.Parts
+	53, // 48: lockvault.catalog.Commit.backup:type_name -> lockvault.catalog.Backup
+	7,  // 49: lockvault.catalog.Commit.refs:type_name -> lockvault.catalog.Parts
+	44, // 50: lockvault.catalog.Commit.ticket:type_name -> lockvault.api.Ticket
+	17, // 51: lockvault.catalog.Commit.once:type_name -> lockvault.catalog.Once
+	16, // 52: lockvault.catalog.Measured.shares:type_name -> lockvault.catalog.Measurement
+	54, // 53: lockvault.catalog.Measurement.added:type_name -> lockvault.catalog.Size
+	20, // 54: lockvault.catalog.OpenGroup.members:type_name -> lockvault.catalog.GroupMember
+	22, // 55: lockvault.catalog.CommitGroup.members:type_name -> lockvault.catalog.GroupCommit
+	13, // 56: lockvault.catalog.GroupCommit.commit:type_name -> lockvault.catalog.Commit
+	55, // 57: lockvault.catalog.Refusals.refusals:type_name -> lockvault.catalog.Refusal
+	45, // 58: lockvault.catalog.Refuse.intent:type_name -> lockvault.catalog.Intent
+	55, // 59: lockvault.catalog.Refuse.refusal:type_name -> lockvault.catalog.Refusal
+	45, // 60: lockvault.catalog.Decide.intent:type_name -> lockvault.catalog.Intent
+	53, // 61: lockvault.catalog.Decide.backup:type_name -> lockvault.catalog.Backup
+	7,  // 62: lockvault.catalog.Decide.refs:type_name -> lockvault.catalog.Parts
+	26, // 63: lockvault.catalog.Decide.members:type_name -> lockvault.catalog.GroupDecide
+	53, // 64: lockvault.catalog.Decide.standing:type_name -> lockvault.catalog.Backup
+	53, // 65: lockvault.catalog.GroupDecide.backup:type_name -> lockvault.catalog.Backup
+	8,  // 66: lockvault.catalog.GroupDecide.difference:type_name -> lockvault.catalog.Difference
+	55, // 67: lockvault.catalog.Decision.refusal:type_name -> lockvault.catalog.Refusal
+	56, // 68: lockvault.catalog.Decision.history:type_name -> lockvault.catalog.History
+	53, // 69: lockvault.catalog.Decision.ahead:type_name -> lockvault.catalog.Backup
+	57, // 70: lockvault.catalog.Revise.switch_secret:type_name -> lockvault.catalog.Wrap
+	49, // 71: lockvault.catalog.Note.event:type_name -> lockvault.audit.Event
+	33, // 72: lockvault.catalog.Note.ration:type_name -> lockvault.catalog.Ration
+	58, // 73: lockvault.catalog.Mirror.seal:type_name -> lockvault.audit.Seal
+	53, // 74: lockvault.catalog.Adopt.backup:type_name -> lockvault.catalog.Backup
+	7,  // 75: lockvault.catalog.Adopt.refs:type_name -> lockvault.catalog.Parts
+	49, // 76: lockvault.catalog.Adopt.events:type_name -> lockvault.audit.Event
+	45, // 77: lockvault.catalog.Adopt.pending:type_name -> lockvault.catalog.Intent
+	49, // 78: lockvault.catalog.Adopt.reinstate:type_name -> lockvault.audit.Event
+	37, // 79: lockvault.catalog.Adopt.settled:type_name -> lockvault.catalog.Settled
+	7,  // 80: lockvault.catalog.Expect.refs:type_name -> lockvault.catalog.Parts
+	57, // 81: lockvault.catalog.Unpark.twins_wrap:type_name -> lockvault.catalog.Wrap
+	17, // 82: lockvault.catalog.Unpark.once:type_name -> lockvault.catalog.Once
+	42, // 83: lockvault.catalog.Unpark.clocks:type_name -> lockvault.catalog.Clocks
+	49, // 84: lockvault.catalog.DropParked.aborted:type_name -> lockvault.audit.Event
+	85, // [85:85] is the sub-list for method output_type
+	85, // [85:85] is the sub-list for method input_type
+	85, // [85:85] is the sub-list for extension type_name
+	85, // [85:85] is the sub-list for extension extendee
+	0,  // [0:85] is the sub-list for field type_name
 }
 
 func init() { file_internal_log_catalog_commands_proto_init() }
@@ -3978,6 +4140,9 @@ func file_internal_log_catalog_commands_proto_init() {
 	file_internal_log_catalog_commands_proto_msgTypes[0].OneofWrappers = []any{
 		(*Command_Batch)(nil),
 		(*Command_Tally)(nil),
+		(*Command_QueueSources)(nil),
+		(*Command_Refile)(nil),
+		(*Command_Dequeue)(nil),
 		(*Command_Begin)(nil),
 		(*Command_Touch)(nil),
 		(*Command_Abort)(nil),
@@ -4022,8 +4187,8 @@ func file_internal_log_catalog_commands_proto_init() {
 		(*Command_Release)(nil),
 		(*Command_Identify)(nil),
 	}
-	file_internal_log_catalog_commands_proto_msgTypes[11].OneofWrappers = []any{}
-	file_internal_log_catalog_commands_proto_msgTypes[28].OneofWrappers = []any{
+	file_internal_log_catalog_commands_proto_msgTypes[13].OneofWrappers = []any{}
+	file_internal_log_catalog_commands_proto_msgTypes[30].OneofWrappers = []any{
 		(*Revise_Damaged)(nil),
 		(*Revise_OpenSecret)(nil),
 		(*Revise_SwitchSecret)(nil),
@@ -4035,7 +4200,7 @@ func file_internal_log_catalog_commands_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_log_catalog_commands_proto_rawDesc), len(file_internal_log_catalog_commands_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   42,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -124,6 +124,11 @@ func (l link) depth() byte {
 	return l[1]
 }
 
+// fits reports whether the link may be filed as it is.
+func (l link) fits(generation uint32) bool {
+	return l.base().generation() == generation && l.depth() <= maxLinks
+}
+
 func (l link) apply(base [][]byte) [][]byte {
 	parts, err := l.difference().Apply(base)
 	if err != nil {
@@ -141,14 +146,14 @@ func wholeRefs(r rsm.Reader, filed [][]byte) [][]byte {
 	return l.apply(wholeRefs(r, l.base().read(r, l.baseParts())))
 }
 
-func (m *machine) linkKey(base, linked rootPlace) key {
-	return append(append(m.key(linkTable), base...), linked...)
+func linkKey(r rsm.Reader, base, linked rootPlace) key {
+	return append(append(keyFor(r, linkTable), base...), linked...)
 }
 
 // dissolveLinks makes whole the refsets that build directly on one, whose parts are given.
 func (m *machine) dissolveLinks(base rootPlace, parts [][]byte) {
 	var all []rootPlace
-	for k := range rsm.ScanPrefix(m, m.linkKey(base, nil)) {
+	for k := range rsm.ScanPrefix(m, linkKey(m, base, nil)) {
 		all = append(all, slices.Clone(k[prefixSize+placeSize:]))
 	}
 	for _, linked := range all {
@@ -157,7 +162,7 @@ func (m *machine) dissolveLinks(base rootPlace, parts [][]byte) {
 			m.deleteRoot(linked, filed)
 			m.writeRoot(linked, l.apply(parts))
 		}
-		m.Delete(m.linkKey(base, linked))
+		m.Delete(linkKey(m, base, linked))
 	}
 }
 

@@ -24,7 +24,7 @@ const (
 // Generation is a group of backups that are likely to go at about the same time.
 type Generation struct {
 	ID uint32
-	// LastLoss changes whenever the generation loses a member.
+	// LastLoss changes whenever the generation loses a member, or gains one at an earlier index.
 	LastLoss uint64
 }
 
@@ -47,12 +47,14 @@ func (b *Backup) generation() uint32 {
 func (b *Backup) EncodedRefs(r rsm.Reader) [][]byte { return b.AsBase(r).Parts }
 
 // fileRoot takes a refset's parts, or a link that takeDifference has just made.
-func (m *machine) fileRoot(b *Backup, refs [][]byte) {
-	b.Generation, b.RootIndex = b.generation(), m.at.Index
+func (m *machine) fileRoot(b *Backup, refs [][]byte) { m.fileRootAt(b, m.at.Index, refs) }
+
+func (m *machine) fileRootAt(b *Backup, index uint64, refs [][]byte) {
+	b.Generation, b.RootIndex = b.generation(), index
 	place, l := b.rootPlace(m), linkOf(refs)
-	if l != nil && l.base().generation() == b.Generation && l.depth() <= maxLinks {
+	if l != nil && l.fits(b.Generation) {
 		b.RootParts = uint32(l.difference().Parts())
-		m.Set(m.linkKey(l.base(), place), present)
+		m.Set(linkKey(m, l.base(), place), present)
 	} else {
 		refs = wholeRefs(m, refs)
 		b.RootParts = uint32(len(refs))
@@ -67,11 +69,15 @@ func (m *machine) unfileRoot(b *Backup) [][]byte {
 	parts := wholeRefs(m, filed)
 	m.dissolveLinks(place, parts)
 	if l := linkOf(filed); l != nil {
-		m.Delete(m.linkKey(l.base(), place))
+		m.Delete(linkKey(m, l.base(), place))
 	}
 	m.deleteRoot(place, filed)
-	m.Set(lossTable.key().u32(b.Generation), number(m.at.Index))
+	m.noteLoss(b.Generation)
 	return parts
+}
+
+func (m *machine) noteLoss(generation uint32) {
+	m.Set(lossTable.key().u32(generation), number(m.at.Index))
 }
 
 // Generations returns the generations that have members.

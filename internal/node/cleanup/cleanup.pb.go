@@ -34,7 +34,9 @@ type Record struct {
 	// Other cells have seen this cycle begin, and cell 0 has forgotten it (R16).
 	Recovered bool `protobuf:"varint,5,opt,name=recovered,proto3" json:"recovered,omitempty"`
 	// In place of a cycle: the site has wiped all that was dead when its closed cases were these. See Config.Closings.
-	WipedFor      uint64 `protobuf:"fixed64,200,opt,name=wiped_for,json=wipedFor,proto3" json:"wiped_for,omitempty"`
+	WipedFor uint64 `protobuf:"fixed64,200,opt,name=wiped_for,json=wipedFor,proto3" json:"wiped_for,omitempty"`
+	// Level 4, in place of a cycle, and in any cell.
+	Saved         *SavedUnion `protobuf:"bytes,3400,opt,name=saved,proto3" json:"saved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -111,6 +113,249 @@ func (x *Record) GetWipedFor() uint64 {
 	return 0
 }
 
+func (x *Record) GetSaved() *SavedUnion {
+	if x != nil {
+		return x.Saved
+	}
+	return nil
+}
+
+// SavedUnion names the files that hold the marks of a generation's members up to an index of the log.
+type SavedUnion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Generation    uint32                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	LastLoss      uint64                 `protobuf:"varint,2,opt,name=last_loss,json=lastLoss,proto3" json:"last_loss,omitempty"`
+	Through       uint64                 `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
+	Runs          []*SavedRun            `protobuf:"bytes,4,rep,name=runs,proto3" json:"runs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SavedUnion) Reset() {
+	*x = SavedUnion{}
+	mi := &file_internal_node_cleanup_cleanup_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SavedUnion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SavedUnion) ProtoMessage() {}
+
+func (x *SavedUnion) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_node_cleanup_cleanup_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SavedUnion.ProtoReflect.Descriptor instead.
+func (*SavedUnion) Descriptor() ([]byte, []int) {
+	return file_internal_node_cleanup_cleanup_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SavedUnion) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *SavedUnion) GetLastLoss() uint64 {
+	if x != nil {
+		return x.LastLoss
+	}
+	return 0
+}
+
+func (x *SavedUnion) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *SavedUnion) GetRuns() []*SavedRun {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
+type SavedRun struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The SHA-256 of the file's table, which has the checksum of each page.
+	Sum   []byte `protobuf:"bytes,1,opt,name=sum,proto3" json:"sum,omitempty"`
+	Pages uint32 `protobuf:"varint,2,opt,name=pages,proto3" json:"pages,omitempty"`
+	Bytes uint64 `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// How many merges its marks have been through.
+	Level         uint32 `protobuf:"varint,4,opt,name=level,proto3" json:"level,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SavedRun) Reset() {
+	*x = SavedRun{}
+	mi := &file_internal_node_cleanup_cleanup_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SavedRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SavedRun) ProtoMessage() {}
+
+func (x *SavedRun) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_node_cleanup_cleanup_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SavedRun.ProtoReflect.Descriptor instead.
+func (*SavedRun) Descriptor() ([]byte, []int) {
+	return file_internal_node_cleanup_cleanup_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SavedRun) GetSum() []byte {
+	if x != nil {
+		return x.Sum
+	}
+	return nil
+}
+
+func (x *SavedRun) GetPages() uint32 {
+	if x != nil {
+		return x.Pages
+	}
+	return 0
+}
+
+func (x *SavedRun) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *SavedRun) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
+// SavedRequest asks another node of the cell for a piece of a saved run.
+type SavedRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sum           []byte                 `protobuf:"bytes,1,opt,name=sum,proto3" json:"sum,omitempty"`
+	Offset        uint64                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SavedRequest) Reset() {
+	*x = SavedRequest{}
+	mi := &file_internal_node_cleanup_cleanup_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SavedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SavedRequest) ProtoMessage() {}
+
+func (x *SavedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_node_cleanup_cleanup_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SavedRequest.ProtoReflect.Descriptor instead.
+func (*SavedRequest) Descriptor() ([]byte, []int) {
+	return file_internal_node_cleanup_cleanup_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SavedRequest) GetSum() []byte {
+	if x != nil {
+		return x.Sum
+	}
+	return nil
+}
+
+func (x *SavedRequest) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+type SavedReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SavedReply) Reset() {
+	*x = SavedReply{}
+	mi := &file_internal_node_cleanup_cleanup_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SavedReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SavedReply) ProtoMessage() {}
+
+func (x *SavedReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_node_cleanup_cleanup_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SavedReply.ProtoReflect.Descriptor instead.
+func (*SavedReply) Descriptor() ([]byte, []int) {
+	return file_internal_node_cleanup_cleanup_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SavedReply) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 // RunRequest asks a site for whole cycles that begin after the request.
 type RunRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -123,7 +368,7 @@ type RunRequest struct {
 
 func (x *RunRequest) Reset() {
 	*x = RunRequest{}
-	mi := &file_internal_node_cleanup_cleanup_proto_msgTypes[1]
+	mi := &file_internal_node_cleanup_cleanup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -135,7 +380,7 @@ func (x *RunRequest) String() string {
 func (*RunRequest) ProtoMessage() {}
 
 func (x *RunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cleanup_cleanup_proto_msgTypes[1]
+	mi := &file_internal_node_cleanup_cleanup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -148,7 +393,7 @@ func (x *RunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunRequest.ProtoReflect.Descriptor instead.
 func (*RunRequest) Descriptor() ([]byte, []int) {
-	return file_internal_node_cleanup_cleanup_proto_rawDescGZIP(), []int{1}
+	return file_internal_node_cleanup_cleanup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RunRequest) GetCycles() uint32 {
@@ -178,7 +423,7 @@ type SweepRequest struct {
 
 func (x *SweepRequest) Reset() {
 	*x = SweepRequest{}
-	mi := &file_internal_node_cleanup_cleanup_proto_msgTypes[2]
+	mi := &file_internal_node_cleanup_cleanup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -190,7 +435,7 @@ func (x *SweepRequest) String() string {
 func (*SweepRequest) ProtoMessage() {}
 
 func (x *SweepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cleanup_cleanup_proto_msgTypes[2]
+	mi := &file_internal_node_cleanup_cleanup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -203,7 +448,7 @@ func (x *SweepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepRequest.ProtoReflect.Descriptor instead.
 func (*SweepRequest) Descriptor() ([]byte, []int) {
-	return file_internal_node_cleanup_cleanup_proto_rawDescGZIP(), []int{2}
+	return file_internal_node_cleanup_cleanup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SweepRequest) GetCycle() uint64 {
@@ -244,7 +489,7 @@ type MarksRequest struct {
 
 func (x *MarksRequest) Reset() {
 	*x = MarksRequest{}
-	mi := &file_internal_node_cleanup_cleanup_proto_msgTypes[3]
+	mi := &file_internal_node_cleanup_cleanup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -256,7 +501,7 @@ func (x *MarksRequest) String() string {
 func (*MarksRequest) ProtoMessage() {}
 
 func (x *MarksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cleanup_cleanup_proto_msgTypes[3]
+	mi := &file_internal_node_cleanup_cleanup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -269,7 +514,7 @@ func (x *MarksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarksRequest.ProtoReflect.Descriptor instead.
 func (*MarksRequest) Descriptor() ([]byte, []int) {
-	return file_internal_node_cleanup_cleanup_proto_rawDescGZIP(), []int{3}
+	return file_internal_node_cleanup_cleanup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MarksRequest) GetCycle() uint64 {
@@ -336,7 +581,7 @@ type MarksReply struct {
 
 func (x *MarksReply) Reset() {
 	*x = MarksReply{}
-	mi := &file_internal_node_cleanup_cleanup_proto_msgTypes[4]
+	mi := &file_internal_node_cleanup_cleanup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -348,7 +593,7 @@ func (x *MarksReply) String() string {
 func (*MarksReply) ProtoMessage() {}
 
 func (x *MarksReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cleanup_cleanup_proto_msgTypes[4]
+	mi := &file_internal_node_cleanup_cleanup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -361,7 +606,7 @@ func (x *MarksReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarksReply.ProtoReflect.Descriptor instead.
 func (*MarksReply) Descriptor() ([]byte, []int) {
-	return file_internal_node_cleanup_cleanup_proto_rawDescGZIP(), []int{4}
+	return file_internal_node_cleanup_cleanup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MarksReply) GetLive() [][]byte {
@@ -448,7 +693,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_internal_node_cleanup_cleanup_proto_msgTypes[5]
+	mi := &file_internal_node_cleanup_cleanup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +705,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cleanup_cleanup_proto_msgTypes[5]
+	mi := &file_internal_node_cleanup_cleanup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +718,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_internal_node_cleanup_cleanup_proto_rawDescGZIP(), []int{5}
+	return file_internal_node_cleanup_cleanup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Survey) GetChanges() uint64 {
@@ -542,7 +787,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_internal_node_cleanup_cleanup_proto_msgTypes[6]
+	mi := &file_internal_node_cleanup_cleanup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -554,7 +799,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cleanup_cleanup_proto_msgTypes[6]
+	mi := &file_internal_node_cleanup_cleanup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -567,7 +812,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_internal_node_cleanup_cleanup_proto_rawDescGZIP(), []int{6}
+	return file_internal_node_cleanup_cleanup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReleaseRequest) GetSources() []string {
@@ -585,7 +830,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_internal_node_cleanup_cleanup_proto_msgTypes[7]
+	mi := &file_internal_node_cleanup_cleanup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -597,7 +842,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cleanup_cleanup_proto_msgTypes[7]
+	mi := &file_internal_node_cleanup_cleanup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -610,21 +855,41 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_internal_node_cleanup_cleanup_proto_rawDescGZIP(), []int{7}
+	return file_internal_node_cleanup_cleanup_proto_rawDescGZIP(), []int{11}
 }
 
 var File_internal_node_cleanup_cleanup_proto protoreflect.FileDescriptor
 
 const file_internal_node_cleanup_cleanup_proto_rawDesc = "" +
 	"\n" +
-	"#internal/node/cleanup/cleanup.proto\x12\x11lockvault.cleanup\"\xb6\x01\n" +
+	"#internal/node/cleanup/cleanup.proto\x12\x11lockvault.cleanup\"\xec\x01\n" +
 	"\x06Record\x12\x14\n" +
 	"\x05cycle\x18\x01 \x01(\x04R\x05cycle\x12\x14\n" +
 	"\x05cells\x18\x02 \x01(\rR\x05cells\x12\x1a\n" +
 	"\bfinished\x18\x03 \x01(\bR\bfinished\x12(\n" +
 	"\x10begun_unix_milli\x18\x04 \x01(\x03R\x0ebegunUnixMilli\x12\x1c\n" +
 	"\trecovered\x18\x05 \x01(\bR\trecovered\x12\x1c\n" +
-	"\twiped_for\x18\xc8\x01 \x01(\x06R\bwipedFor\":\n" +
+	"\twiped_for\x18\xc8\x01 \x01(\x06R\bwipedFor\x124\n" +
+	"\x05saved\x18\xc8\x1a \x01(\v2\x1d.lockvault.cleanup.SavedUnionR\x05saved\"\x94\x01\n" +
+	"\n" +
+	"SavedUnion\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\rR\n" +
+	"generation\x12\x1b\n" +
+	"\tlast_loss\x18\x02 \x01(\x04R\blastLoss\x12\x18\n" +
+	"\athrough\x18\x03 \x01(\x04R\athrough\x12/\n" +
+	"\x04runs\x18\x04 \x03(\v2\x1b.lockvault.cleanup.SavedRunR\x04runs\"^\n" +
+	"\bSavedRun\x12\x10\n" +
+	"\x03sum\x18\x01 \x01(\fR\x03sum\x12\x14\n" +
+	"\x05pages\x18\x02 \x01(\rR\x05pages\x12\x14\n" +
+	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\x12\x14\n" +
+	"\x05level\x18\x04 \x01(\rR\x05level\"8\n" +
+	"\fSavedRequest\x12\x10\n" +
+	"\x03sum\x18\x01 \x01(\fR\x03sum\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\" \n" +
+	"\n" +
+	"SavedReply\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\":\n" +
 	"\n" +
 	"RunRequest\x12\x16\n" +
 	"\x06cycles\x18\x01 \x01(\rR\x06cycles\x12\x14\n" +
@@ -679,23 +944,29 @@ func file_internal_node_cleanup_cleanup_proto_rawDescGZIP() []byte {
 	return file_internal_node_cleanup_cleanup_proto_rawDescData
 }
 
-var file_internal_node_cleanup_cleanup_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_node_cleanup_cleanup_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_node_cleanup_cleanup_proto_goTypes = []any{
 	(*Record)(nil),         // 0: lockvault.cleanup.Record
-	(*RunRequest)(nil),     // 1: lockvault.cleanup.RunRequest
-	(*SweepRequest)(nil),   // 2: lockvault.cleanup.SweepRequest
-	(*MarksRequest)(nil),   // 3: lockvault.cleanup.MarksRequest
-	(*MarksReply)(nil),     // 4: lockvault.cleanup.MarksReply
-	(*Survey)(nil),         // 5: lockvault.cleanup.Survey
-	(*ReleaseRequest)(nil), // 6: lockvault.cleanup.ReleaseRequest
-	(*Empty)(nil),          // 7: lockvault.cleanup.Empty
+	(*SavedUnion)(nil),     // 1: lockvault.cleanup.SavedUnion
+	(*SavedRun)(nil),       // 2: lockvault.cleanup.SavedRun
+	(*SavedRequest)(nil),   // 3: lockvault.cleanup.SavedRequest
+	(*SavedReply)(nil),     // 4: lockvault.cleanup.SavedReply
+	(*RunRequest)(nil),     // 5: lockvault.cleanup.RunRequest
+	(*SweepRequest)(nil),   // 6: lockvault.cleanup.SweepRequest
+	(*MarksRequest)(nil),   // 7: lockvault.cleanup.MarksRequest
+	(*MarksReply)(nil),     // 8: lockvault.cleanup.MarksReply
+	(*Survey)(nil),         // 9: lockvault.cleanup.Survey
+	(*ReleaseRequest)(nil), // 10: lockvault.cleanup.ReleaseRequest
+	(*Empty)(nil),          // 11: lockvault.cleanup.Empty
 }
 var file_internal_node_cleanup_cleanup_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	1, // 0: lockvault.cleanup.Record.saved:type_name -> lockvault.cleanup.SavedUnion
+	2, // 1: lockvault.cleanup.SavedUnion.runs:type_name -> lockvault.cleanup.SavedRun
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_node_cleanup_cleanup_proto_init() }
@@ -709,7 +980,7 @@ func file_internal_node_cleanup_cleanup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_node_cleanup_cleanup_proto_rawDesc), len(file_internal_node_cleanup_cleanup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -38,6 +38,7 @@ type marking struct {
 func newMarker(s *Service, catalogChanged *pace.Broadcast) *marker {
 	m := &marker{Service: s, catalogChanged: catalogChanged}
 	m.unions.FS, m.unions.Prefix = s.FS, fmt.Sprintf("%s/%x-", s.Dir, rand.Uint64())
+	m.unions.shelf = s.shelf
 	return m
 }
 

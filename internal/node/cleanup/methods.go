@@ -16,6 +16,7 @@ var (
 	runMethod     = wire.NewMethod[RunRequest, Empty]("cleanup.run", vault.RoleNode, wire.NeedsLeader)
 	sweepMethod   = wire.NewMethod[SweepRequest, Empty]("cleanup.sweep", vault.RoleNode, wire.Ordinary)
 	marksMethod   = wire.NewMethod[MarksRequest, MarksReply]("cleanup.marks", vault.RoleNode, wire.Ordinary)
+	savedMethod   = wire.NewMethod[SavedRequest, SavedReply]("cleanup.saved", vault.RoleNode, wire.Ordinary)
 	surveyMethod  = wire.NewMethod[Empty, Survey]("cleanup.survey", vault.RoleNode, wire.Ordinary)
 	expireMethod  = wire.NewMethod[Empty, Survey]("cleanup.expire", vault.RoleNode, wire.Ordinary)
 	compactMethod = wire.NewMethod[Empty, Survey]("cleanup.compact", vault.RoleNode, wire.Ordinary)
@@ -27,6 +28,7 @@ func (s *Service) register() {
 	handleAtLeader(s, marksMethod, func(ctx context.Context, t *tenure, request *MarksRequest) (*MarksReply, error) {
 		return t.marker.page(ctx, t.ctx, request)
 	})
+	savedMethod.Handle(s.Server, s.shelf.serve)
 	s.handleThenSurvey(surveyMethod, func(context.Context) error { return nil })
 	expireMethod.Handle(s.Server, s.serveExpire)
 	releaseMethod.Handle(s.Server, s.serveRelease)

@@ -28,6 +28,10 @@ func Apply(store rsm.Writer, _ *rsm.Entry, command []byte) ([]byte, error) {
 		store.Set(wipedKey, binary.BigEndian.AppendUint64(nil, next.WipedFor))
 		return nil, nil
 	}
+	if next.Saved != nil {
+		applySaved(store, next.Saved, command)
+		return nil, nil
+	}
 	now := Newest(store)
 	begins := now.Finished && !next.Finished && next.Cycle == now.Cycle+1 && next.Cells >= now.Cells
 	finishes := !now.Finished && next.Finished && next.Cycle == now.Cycle && next.Cells == now.Cells

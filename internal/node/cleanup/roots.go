@@ -30,13 +30,19 @@ func (m *marker) take(ctx context.Context, cycle vault.Cycle) (*Marks, error) {
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	}
-	m.traced = nil
+	if m.traced = nil; m.shelf != nil {
+		m.shelf.turn.Lock()
+		defer m.shelf.turn.Unlock()
+		m.stockShelf(ctx)
+	}
+	m.unions.saveFrom = m.saveFrom()
 	state, release := m.Log.Snapshot()
 	defer release()
 	began, before := time.Now(), m.marked.Load()
 	marks, err := m.unions.Mark(ctx, state, &m.marked)
 	if err == nil {
 		m.traced = marks
+		m.logSaved(ctx, marks)
 		m.Logger.Info("marked for cleanup", "cycle", cycle, "took", time.Since(began), "pairs", m.marked.Load()-before)
 	}
 	return marks, err

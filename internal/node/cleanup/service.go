@@ -36,7 +36,7 @@ type Config struct {
 	Log    rsm.Log
 	Clock  *clock.Wall
 	Logger *slog.Logger
-	// Dir is a folder for this service alone, for the marks that do not fit in memory. Without an FS they all must.
+	// Dir is a folder for this service alone, for the marks that are saved or do not fit in memory. Without an FS they all must fit.
 	FS  vfs.FS
 	Dir string
 	// Retention expires this cell's backups whose time has come.
@@ -64,11 +64,13 @@ type Config struct {
 type Service struct {
 	Config
 
-	tenure    atomic.Pointer[tenure]    // nil unless this node leads its cell
-	appliedAt atomic.Pointer[time.Time] // when this node last saw a cycle end, or started
-	gcWanted  pace.Bell
-	relief    relief
-	owed      owed
+	tenure     atomic.Pointer[tenure]    // nil unless this node leads its cell
+	appliedAt  atomic.Pointer[time.Time] // when this node last saw a cycle end, or started
+	gcWanted   pace.Bell
+	cycleEnded pace.Bell
+	shelf      *shelf // nil without an FS
+	relief     relief
+	owed       owed
 	// marked counts the (root, pack) pairs that marking has read.
 	marked atomic.Uint64
 }
@@ -83,10 +85,11 @@ type tenure struct {
 
 // New starts taking part in cycles.
 func New(config Config) (*Service, error) {
-	s := &Service{Config: config, gcWanted: pace.NewBell()}
+	s := &Service{Config: config, gcWanted: pace.NewBell(), cycleEnded: pace.NewBell()}
 	s.Clients = cmp.Or(s.Clients, pace.NewMeter())
 	if s.FS != nil {
-		if err := errors.Join(s.FS.RemoveAll(s.Dir), s.FS.MkdirAll(s.Dir, 0o700)); err != nil {
+		s.shelf = &shelf{fs: s.FS, dir: s.FS.PathJoin(s.Dir, shelfName)}
+		if err := s.emptyDir(); err != nil {
 			s.Logger.Warn("cleanup's folder cannot be emptied or made, so its marks may stay in memory", "error", err)
 		}
 	}
@@ -94,6 +97,7 @@ func New(config Config) (*Service, error) {
 	s.Log.Watch(rsm.Packdir, func(event []byte) {
 		if event == nil || event[0] == packdir.CycleApplied {
 			s.appliedAt.Store(new(time.Now()))
+			s.cycleEnded.Ring()
 		}
 	})
 	catalogChanged := new(pace.Broadcast)
@@ -118,8 +122,27 @@ func New(config Config) (*Service, error) {
 	return s, nil
 }
 
-// Run does the work of GC calls that do not wait, until ctx ends.
+const shelfName = "saved"
+
+// emptyDir removes all that an earlier process left, but for the shelf.
+func (s *Service) emptyDir() error {
+	if err := s.FS.MkdirAll(s.shelf.dir, 0o700); err != nil {
+		return err
+	}
+	names, err := s.FS.List(s.Dir)
+	for _, name := range names {
+		if name != shelfName {
+			err = errors.Join(err, s.FS.RemoveAll(s.FS.PathJoin(s.Dir, name)))
+		}
+	}
+	return err
+}
+
+// Run does the work of GC calls that do not wait, and copies the leader's saved marks, until ctx ends.
 func (s *Service) Run(ctx context.Context) error {
+	var stocking sync.WaitGroup
+	defer stocking.Wait()
+	stocking.Go(func() { s.keepStocked(ctx) })
 	for {
 		select {
 		case <-ctx.Done():

@@ -40,6 +40,8 @@ type run struct {
 	// level counts the merges that its marks have been through.
 	level  int
 	filled int64 // of the file
+	// saved is set if the file is the shelf's.
+	saved *SavedRun
 }
 
 // page is an encoded refset of one cell's packs. It is either in memory or in its run's file.
@@ -50,13 +52,15 @@ type page struct {
 	length, sum uint32
 }
 
-func (s *Spool) newRun(level int) *run {
+func (s *Spool) newRun(level int) *run { return s.adopt(&run{level: level}) }
+
+// adopt leaves it to drop to close the run's file.
+func (s *Spool) adopt(r *run) *run {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.runs == nil {
 		s.runs = map[*run]bool{}
 	}
-	r := &run{level: level}
 	s.runs[r] = true
 	return r
 }
@@ -122,6 +126,8 @@ func (s *Spool) drop(unused func(*run) bool) {
 	for _, r := range gone {
 		if r.file != nil {
 			_ = r.file.Close()
+		}
+		if r.file != nil && r.saved == nil {
 			_ = s.FS.Remove(r.path) // or else the next start does
 		}
 	}

@@ -37,6 +37,7 @@ type union struct {
 	spool    *Spool
 	lastLoss uint64 // the generation's, when the union was begun
 	through  uint64 // it has the members that joined up to this log index
+	unsaved  uint64 // how many pairs it has taken in since it was saved
 
 	mu   sync.Mutex
 	runs []*run

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/internal/base/clock"
@@ -43,9 +44,9 @@ type world struct {
 // cellRig is a cell's leader. As its rsm.Log, it lets a test end the leadership.
 type cellRig struct {
 	rsm.Log
-	world   *world
-	nodes   []*testnet.Node
-	service *Service
+	world             *world
+	nodes             []*testnet.Node
+	service, follower *Service
 
 	expired, compacted atomic.Int64
 
@@ -110,6 +111,8 @@ func simulate(t *testing.T, cells int, tune func(*site.Map), test func(w *world)
 			nodes := w.net.Nodes[i : i+2]
 			rig := &cellRig{Log: nodes[0].Log, world: w, nodes: nodes}
 			rig.service, w.gateway = w.start(nodes[0], rig, rig), w.start(nodes[1], nodes[1].Log, rig)
+			rig.follower = w.gateway
+			go rig.follower.keepStocked(t.Context())
 			w.cells[nodes[0].Self().Site] = append(w.cells[nodes[0].Self().Site], rig)
 		}
 		for _, rig := range append(w.cells[0], w.cells[1]...) {
@@ -123,7 +126,7 @@ func simulate(t *testing.T, cells int, tune func(*site.Map), test func(w *world)
 }
 
 func (w *world) start(node *testnet.Node, log rsm.Log, rig *cellRig) *Service {
-	s, err := New(Config{Peers: node, Server: node, Log: log, Clock: new(clock.Wall), Logger: slog.New(slog.DiscardHandler), Retention: rig, Packs: rig})
+	s, err := New(Config{Peers: node, Server: node, Log: log, Clock: new(clock.Wall), Logger: slog.New(slog.DiscardHandler), Retention: rig, Packs: rig, FS: vfs.NewMem(), Dir: "marks"})
 	require.NoError(w, err)
 	w.claims, err = claim.New(claim.Config{Peers: node, Server: node, Log: log})
 	require.NoError(w, err)

@@ -87,6 +87,8 @@ func (l *log) Propose(ctx context.Context, machine rsm.Machine, command []byte) 
 		name, command = commitGroup, l.beforeCommit(c)
 	} else if batch := c.GetBatch().GetCommands(); len(batch) > 1 && batch[0].GetCommit() != nil {
 		p.count("groups of uploads")
+	} else if len(batch) > 0 && batch[0].GetRefile() != nil {
+		p.count("refsets refiled")
 	}
 	if name != otherCommand {
 		p.groupAt.Store(int64(time.Since(p.began)))

@@ -14,7 +14,10 @@ import (
 	"github.com/lockvault/lockvault/internal/tools/bench/history"
 )
 
-const linksSeen = "refsets filed as differences, over all looks"
+const (
+	linksSeen   = "refsets filed as differences, over all looks"
+	marksCopied = "files of saved marks copied"
+)
 
 // checkPace has the daily check run through the storm in small steps, so that leaders and disks are lost in its midst.
 // It does so only in odd seeds, since a check mends things, and might hide that nothing else does.

@@ -3,6 +3,7 @@ package nights_test
 import (
 	"maps"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,6 +12,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -66,5 +68,50 @@ func TestR9_BackupsThatAreFiledAsDifferencesOutliveTheirBases(t *testing.T) {
 			m.requireRestores(siteName, made[4])
 		}
 		require.Equal(t, [vault.Sites]int{}, c.Damaged(true), "the check holds each refset against its tree")
+	})
+}
+
+func TestRefsetsFromBeforeAnUpgradeAreRefiledThoughTheLeaderDies(t *testing.T) {
+	t.Parallel()
+	beforeUpgrade := func(m *site.Map) { m.Settings.FormatLevel, m.Settings.EagerUpkeep = uint32(vault.LineLevel-1), true }
+	nodetest.WithSteeredMap(t, 1, beforeUpgrade, func(t *testing.T, s *nodetest.Steered) {
+		c, m := nodetest.TwoSites{Steered: s, Ctx: t.Context()}, newMachine(s, 1)
+		var made []client.BackupID
+		for range 5 {
+			m.edit(m.some(5))
+			made = append(made, m.night().ID)
+		}
+		c.CollectGarbage()
+
+		steps, leader := new(atomic.Int32), make(chan *nodetest.Machine, 1)
+		c.BeforeProposals(func(p *nodetest.Proposal) {
+			var command catalog.Command
+			if p.Machine != rsm.Catalog || p.From.Config.Self().SiteID() != nodetest.East || command.UnmarshalVT(p.Command[1:]) != nil {
+				return
+			}
+			if batch := command.GetBatch().GetCommands(); len(batch) > 0 && batch[0].GetRefile() != nil && steps.Add(1) == 2 {
+				p.Lost = vault.Errorf(vault.Unknown, "the leader is about to die")
+				leader <- p.From
+			}
+		})
+		c.Must(c.Client("").FinishUpgrade(c.Ctx))
+		dead := []*nodetest.Machine{<-leader}
+		c.Halt(dead)
+		c.Boot(dead)
+		c.Healthy()
+		for at := range vault.Site(vault.Sites) {
+			c.Await("all but the first are links", func() (done bool) {
+				c.View(c.At(at)[0], func(r rsm.Reader) { done = catalog.Links(r) == len(made)-1 })
+				return done
+			})
+		}
+
+		require.NoError(t, c.Erase(made[0]))
+		require.NoError(t, c.Erase(made[2]))
+		c.CollectGarbage()
+		for _, siteName := range nodetest.SiteNames {
+			m.requireRestores(siteName, made[4])
+		}
+		require.Equal(t, [vault.Sites]int{}, c.Damaged(true))
 	})
 }
