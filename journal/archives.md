@@ -33,6 +33,7 @@ Each use of a name is a round, and a hold carries its round. Without that, a slo
 | --- | --- | --- |
 | How is an erased backup known again, since its tombstone has only an ID? | An imported ID keeps the time and the last six bytes of its origin's, so a search of one range finds the backup or its tombstone. | A table of erased origins, which old erasures lack |
 | How can an import never make a policy expire a backup? | The policy is planned twice, once with the cluster's own backups alone, and whatever either plan keeps or locks stays so. | A generation for each import, which would never thin; and imports that fill no period, which would lock them all |
+| How do two sites not add one backup at once? | The first site reserves the source at the second, as for a quota. That waits for the second's earlier commits, and the second's log refuses imports meanwhile. | One home for all imports, which a client that reaches only the other site could not use |
 | When do cases reopen? | Before the commit and after it, since one may close between. A closing that is under way no longer counts from the first call on, since the importer may die before the second. | Only before, as a reinstatement does |
 | What does the approval of `--taken` name? | The source and the date. It is asked for before anything is read. | The source alone, which would be a licence to date any number of backups |
 

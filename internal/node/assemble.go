@@ -434,6 +434,7 @@ func (n *node) openGateway() error {
 		Imports: archives.New(archives.Config{
 			Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Store: n.records, Twin: n.twin, Guard: n.guard,
 			Credential: n.config.Credential, Trust: n.config.Trust, Compared: n.rebuild.Compared, Local: n.server.Local, Retagged: n.objects.Retagged,
+			ReserveSource: quotas.Reserve,
 		}),
 		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Logger: n.logger,
 		Twin: n.twin, Keys: n.keys, Packs: n.packs, Claims: claims, Quotas: quotas, Index: n.index, MapVersion: n.settings.ClientsNeed,

@@ -167,6 +167,8 @@ func (m *machine) run(c *Command) ([]byte, error) {
 		return nil, nil
 	case *Command_BucketChanged:
 		return nil, m.moveBucketFence(op.BucketChanged)
+	case *Command_RoundEnded:
+		return nil, m.endRound(op.RoundEnded)
 	case *Command_CutOff:
 		m.cutOff(op.CutOff)
 		m.noteCaughtUp() // only a cell that has compared itself with its twin logs a cut-off

@@ -1,8 +1,6 @@
 package catalog
 
 import (
-	"math"
-
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 )
@@ -45,15 +43,4 @@ func checkBucketFence(r rsm.Reader, source string, seen *uint64) error {
 
 func (m *machine) checkBucket(a *applicant) error {
 	return checkBucketFence(m, a.upload.Source, a.commit.BucketFence)
-}
-
-// UndecidedIn returns the sequence numbers of this home's undecided commits and changes of a source's backups.
-func UndecidedIn(r rsm.Reader, source string) map[vault.BackupID]uint64 {
-	undecided := map[vault.BackupID]uint64{}
-	for _, o := range Intents(r, math.MaxInt) {
-		if !o.Intent.Decided && liveBackup(r, o.ID).GetSource() == source {
-			undecided[o.ID] = o.Intent.Sequence
-		}
-	}
-	return undecided
 }

@@ -73,6 +73,7 @@ type Command struct {
 	//	*Command_Count
 	//	*Command_Measured
 	//	*Command_BucketChanged
+	//	*Command_RoundEnded
 	//	*Command_Adopt
 	//	*Command_AdoptPart
 	//	*Command_RecoverTrail
@@ -470,6 +471,15 @@ func (x *Command) GetBucketChanged() *BucketChanged {
 	return nil
 }
 
+func (x *Command) GetRoundEnded() *RoundEnded {
+	if x != nil {
+		if x, ok := x.Op.(*Command_RoundEnded); ok {
+			return x.RoundEnded
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetAdopt() *Adopt {
 	if x != nil {
 		if x, ok := x.Op.(*Command_Adopt); ok {
@@ -746,6 +756,11 @@ type Command_BucketChanged struct {
 	BucketChanged *BucketChanged `protobuf:"bytes,860,opt,name=bucket_changed,json=bucketChanged,proto3,oneof"`
 }
 
+type Command_RoundEnded struct {
+	// Level 4.
+	RoundEnded *RoundEnded `protobuf:"bytes,3800,opt,name=round_ended,json=roundEnded,proto3,oneof"`
+}
+
 type Command_Adopt struct {
 	// At a cell that may be behind its twin (R8, R16).
 	Adopt *Adopt `protobuf:"bytes,30,opt,name=adopt,proto3,oneof"`
@@ -877,6 +892,8 @@ func (*Command_Count) isCommand_Op() {}
 func (*Command_Measured) isCommand_Op() {}
 
 func (*Command_BucketChanged) isCommand_Op() {}
+
+func (*Command_RoundEnded) isCommand_Op() {}
 
 func (*Command_Adopt) isCommand_Op() {}
 
@@ -1675,6 +1692,59 @@ func (x *Commit) GetWaived() uint32 {
 	return 0
 }
 
+// RoundEnded says that an archive has been retired.
+type RoundEnded struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Archive       string                 `protobuf:"bytes,1,opt,name=archive,proto3" json:"archive,omitempty"`
+	Round         uint32                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RoundEnded) Reset() {
+	*x = RoundEnded{}
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RoundEnded) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RoundEnded) ProtoMessage() {}
+
+func (x *RoundEnded) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RoundEnded.ProtoReflect.Descriptor instead.
+func (*RoundEnded) Descriptor() ([]byte, []int) {
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *RoundEnded) GetArchive() string {
+	if x != nil {
+		return x.Archive
+	}
+	return ""
+}
+
+func (x *RoundEnded) GetRound() uint32 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
 // BucketChanged moves the fence of an S3 bucket, whose settings have changed.
 type BucketChanged struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1687,7 +1757,7 @@ type BucketChanged struct {
 
 func (x *BucketChanged) Reset() {
 	*x = BucketChanged{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[14]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1699,7 +1769,7 @@ func (x *BucketChanged) String() string {
 func (*BucketChanged) ProtoMessage() {}
 
 func (x *BucketChanged) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[14]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1712,7 +1782,7 @@ func (x *BucketChanged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketChanged.ProtoReflect.Descriptor instead.
 func (*BucketChanged) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{14}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BucketChanged) GetSource() string {
@@ -1740,7 +1810,7 @@ type Measured struct {
 
 func (x *Measured) Reset() {
 	*x = Measured{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[15]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1752,7 +1822,7 @@ func (x *Measured) String() string {
 func (*Measured) ProtoMessage() {}
 
 func (x *Measured) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[15]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1765,7 +1835,7 @@ func (x *Measured) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Measured.ProtoReflect.Descriptor instead.
 func (*Measured) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{15}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Measured) GetSource() string {
@@ -1794,7 +1864,7 @@ type Measurement struct {
 
 func (x *Measurement) Reset() {
 	*x = Measurement{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[16]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1806,7 +1876,7 @@ func (x *Measurement) String() string {
 func (*Measurement) ProtoMessage() {}
 
 func (x *Measurement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[16]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1819,7 +1889,7 @@ func (x *Measurement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Measurement.ProtoReflect.Descriptor instead.
 func (*Measurement) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{16}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Measurement) GetPosition() []byte {
@@ -1858,7 +1928,7 @@ type Once struct {
 
 func (x *Once) Reset() {
 	*x = Once{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[17]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1870,7 +1940,7 @@ func (x *Once) String() string {
 func (*Once) ProtoMessage() {}
 
 func (x *Once) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[17]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1883,7 +1953,7 @@ func (x *Once) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Once.ProtoReflect.Descriptor instead.
 func (*Once) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{17}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Once) GetMembers() []byte {
@@ -1923,7 +1993,7 @@ type OpenGroup struct {
 
 func (x *OpenGroup) Reset() {
 	*x = OpenGroup{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[18]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1935,7 +2005,7 @@ func (x *OpenGroup) String() string {
 func (*OpenGroup) ProtoMessage() {}
 
 func (x *OpenGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[18]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1948,7 +2018,7 @@ func (x *OpenGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenGroup.ProtoReflect.Descriptor instead.
 func (*OpenGroup) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{18}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *OpenGroup) GetNode() uint32 {
@@ -1990,7 +2060,7 @@ type CutOff struct {
 
 func (x *CutOff) Reset() {
 	*x = CutOff{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[19]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2002,7 +2072,7 @@ func (x *CutOff) String() string {
 func (*CutOff) ProtoMessage() {}
 
 func (x *CutOff) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[19]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2015,7 +2085,7 @@ func (x *CutOff) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutOff.ProtoReflect.Descriptor instead.
 func (*CutOff) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{19}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CutOff) GetToken() uint64 {
@@ -2038,7 +2108,7 @@ type GroupMember struct {
 
 func (x *GroupMember) Reset() {
 	*x = GroupMember{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[20]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2050,7 +2120,7 @@ func (x *GroupMember) String() string {
 func (*GroupMember) ProtoMessage() {}
 
 func (x *GroupMember) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[20]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2063,7 +2133,7 @@ func (x *GroupMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupMember.ProtoReflect.Descriptor instead.
 func (*GroupMember) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{20}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GroupMember) GetId() []byte {
@@ -2104,7 +2174,7 @@ type CommitGroup struct {
 
 func (x *CommitGroup) Reset() {
 	*x = CommitGroup{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[21]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2116,7 +2186,7 @@ func (x *CommitGroup) String() string {
 func (*CommitGroup) ProtoMessage() {}
 
 func (x *CommitGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[21]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2129,7 +2199,7 @@ func (x *CommitGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitGroup.ProtoReflect.Descriptor instead.
 func (*CommitGroup) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{21}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CommitGroup) GetMembers() []*GroupCommit {
@@ -2150,7 +2220,7 @@ type GroupCommit struct {
 
 func (x *GroupCommit) Reset() {
 	*x = GroupCommit{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[22]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2162,7 +2232,7 @@ func (x *GroupCommit) String() string {
 func (*GroupCommit) ProtoMessage() {}
 
 func (x *GroupCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[22]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2175,7 +2245,7 @@ func (x *GroupCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupCommit.ProtoReflect.Descriptor instead.
 func (*GroupCommit) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{22}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GroupCommit) GetPlace() uint32 {
@@ -2203,7 +2273,7 @@ type Refusals struct {
 
 func (x *Refusals) Reset() {
 	*x = Refusals{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[23]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2215,7 +2285,7 @@ func (x *Refusals) String() string {
 func (*Refusals) ProtoMessage() {}
 
 func (x *Refusals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[23]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2228,7 +2298,7 @@ func (x *Refusals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusals.ProtoReflect.Descriptor instead.
 func (*Refusals) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{23}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Refusals) GetMembers() []uint32 {
@@ -2258,7 +2328,7 @@ type Refuse struct {
 
 func (x *Refuse) Reset() {
 	*x = Refuse{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[24]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2270,7 +2340,7 @@ func (x *Refuse) String() string {
 func (*Refuse) ProtoMessage() {}
 
 func (x *Refuse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[24]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2283,7 +2353,7 @@ func (x *Refuse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refuse.ProtoReflect.Descriptor instead.
 func (*Refuse) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{24}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Refuse) GetIntent() *Intent {
@@ -2330,7 +2400,7 @@ type Decide struct {
 
 func (x *Decide) Reset() {
 	*x = Decide{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[25]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2342,7 +2412,7 @@ func (x *Decide) String() string {
 func (*Decide) ProtoMessage() {}
 
 func (x *Decide) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[25]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2355,7 +2425,7 @@ func (x *Decide) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decide.ProtoReflect.Descriptor instead.
 func (*Decide) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{25}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Decide) GetIntent() *Intent {
@@ -2427,7 +2497,7 @@ type GroupDecide struct {
 
 func (x *GroupDecide) Reset() {
 	*x = GroupDecide{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[26]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2439,7 +2509,7 @@ func (x *GroupDecide) String() string {
 func (*GroupDecide) ProtoMessage() {}
 
 func (x *GroupDecide) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[26]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2452,7 +2522,7 @@ func (x *GroupDecide) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupDecide.ProtoReflect.Descriptor instead.
 func (*GroupDecide) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{26}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GroupDecide) GetId() []byte {
@@ -2505,7 +2575,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[27]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2517,7 +2587,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[27]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2530,7 +2600,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{27}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Decision) GetSequence() uint64 {
@@ -2598,7 +2668,7 @@ type Shredded struct {
 
 func (x *Shredded) Reset() {
 	*x = Shredded{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[28]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2610,7 +2680,7 @@ func (x *Shredded) String() string {
 func (*Shredded) ProtoMessage() {}
 
 func (x *Shredded) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[28]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2623,7 +2693,7 @@ func (x *Shredded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shredded.ProtoReflect.Descriptor instead.
 func (*Shredded) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{28}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{29}
 }
 
 // Finish records that both sites have.
@@ -2635,7 +2705,7 @@ type Finish struct {
 
 func (x *Finish) Reset() {
 	*x = Finish{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[29]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2647,7 +2717,7 @@ func (x *Finish) String() string {
 func (*Finish) ProtoMessage() {}
 
 func (x *Finish) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[29]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2660,7 +2730,7 @@ func (x *Finish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finish.ProtoReflect.Descriptor instead.
 func (*Finish) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{29}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{30}
 }
 
 // Revise changes what only this site knows of a backup, if its revision is still the one named.
@@ -2680,7 +2750,7 @@ type Revise struct {
 
 func (x *Revise) Reset() {
 	*x = Revise{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[30]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2692,7 +2762,7 @@ func (x *Revise) String() string {
 func (*Revise) ProtoMessage() {}
 
 func (x *Revise) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[30]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2705,7 +2775,7 @@ func (x *Revise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revise.ProtoReflect.Descriptor instead.
 func (*Revise) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{30}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Revise) GetRevision() uint64 {
@@ -2811,7 +2881,7 @@ type Tick struct {
 
 func (x *Tick) Reset() {
 	*x = Tick{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[31]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2823,7 +2893,7 @@ func (x *Tick) String() string {
 func (*Tick) ProtoMessage() {}
 
 func (x *Tick) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[31]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2836,7 +2906,7 @@ func (x *Tick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tick.ProtoReflect.Descriptor instead.
 func (*Tick) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{31}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Tick) GetTerm() uint64 {
@@ -2917,7 +2987,7 @@ type Note struct {
 
 func (x *Note) Reset() {
 	*x = Note{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[32]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2929,7 +2999,7 @@ func (x *Note) String() string {
 func (*Note) ProtoMessage() {}
 
 func (x *Note) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[32]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2942,7 +3012,7 @@ func (x *Note) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Note.ProtoReflect.Descriptor instead.
 func (*Note) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{32}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Note) GetNonce() uint64 {
@@ -2984,7 +3054,7 @@ type Ration struct {
 
 func (x *Ration) Reset() {
 	*x = Ration{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[33]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2996,7 +3066,7 @@ func (x *Ration) String() string {
 func (*Ration) ProtoMessage() {}
 
 func (x *Ration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[33]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3009,7 +3079,7 @@ func (x *Ration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ration.ProtoReflect.Descriptor instead.
 func (*Ration) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{33}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Ration) GetSource() string {
@@ -3042,7 +3112,7 @@ type Mirror struct {
 
 func (x *Mirror) Reset() {
 	*x = Mirror{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[34]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3054,7 +3124,7 @@ func (x *Mirror) String() string {
 func (*Mirror) ProtoMessage() {}
 
 func (x *Mirror) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[34]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3067,7 +3137,7 @@ func (x *Mirror) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mirror.ProtoReflect.Descriptor instead.
 func (*Mirror) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{34}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Mirror) GetEntries() [][]byte {
@@ -3109,7 +3179,7 @@ type Copied struct {
 
 func (x *Copied) Reset() {
 	*x = Copied{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[35]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3121,7 +3191,7 @@ func (x *Copied) String() string {
 func (*Copied) ProtoMessage() {}
 
 func (x *Copied) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[35]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3134,7 +3204,7 @@ func (x *Copied) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copied.ProtoReflect.Descriptor instead.
 func (*Copied) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{35}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Copied) GetEntries() uint64 {
@@ -3186,7 +3256,7 @@ type Adopt struct {
 
 func (x *Adopt) Reset() {
 	*x = Adopt{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[36]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3198,7 +3268,7 @@ func (x *Adopt) String() string {
 func (*Adopt) ProtoMessage() {}
 
 func (x *Adopt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[36]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3211,7 +3281,7 @@ func (x *Adopt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Adopt.ProtoReflect.Descriptor instead.
 func (*Adopt) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{36}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Adopt) GetBackup() *Backup {
@@ -3323,7 +3393,7 @@ type Settled struct {
 
 func (x *Settled) Reset() {
 	*x = Settled{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[37]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3335,7 +3405,7 @@ func (x *Settled) String() string {
 func (*Settled) ProtoMessage() {}
 
 func (x *Settled) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[37]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3348,7 +3418,7 @@ func (x *Settled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settled.ProtoReflect.Descriptor instead.
 func (*Settled) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{37}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Settled) GetCommitted() []byte {
@@ -3378,7 +3448,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[38]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3390,7 +3460,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[38]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3403,7 +3473,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{38}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Release) GetCounts() bool {
@@ -3436,7 +3506,7 @@ type GoAlone struct {
 
 func (x *GoAlone) Reset() {
 	*x = GoAlone{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[39]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3448,7 +3518,7 @@ func (x *GoAlone) String() string {
 func (*GoAlone) ProtoMessage() {}
 
 func (x *GoAlone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[39]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3461,7 +3531,7 @@ func (x *GoAlone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GoAlone.ProtoReflect.Descriptor instead.
 func (*GoAlone) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{39}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{40}
 }
 
 // Expect opens an upload for a parked backup, and makes all of its refs roots. Its result is the Upload.
@@ -3475,7 +3545,7 @@ type Expect struct {
 
 func (x *Expect) Reset() {
 	*x = Expect{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[40]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3487,7 +3557,7 @@ func (x *Expect) String() string {
 func (*Expect) ProtoMessage() {}
 
 func (x *Expect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[40]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3500,7 +3570,7 @@ func (x *Expect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expect.ProtoReflect.Descriptor instead.
 func (*Expect) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{40}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Expect) GetSource() string {
@@ -3532,7 +3602,7 @@ type Unpark struct {
 
 func (x *Unpark) Reset() {
 	*x = Unpark{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[41]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3544,7 +3614,7 @@ func (x *Unpark) String() string {
 func (*Unpark) ProtoMessage() {}
 
 func (x *Unpark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[41]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3557,7 +3627,7 @@ func (x *Unpark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unpark.ProtoReflect.Descriptor instead.
 func (*Unpark) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{41}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Unpark) GetDate() int64 {
@@ -3606,7 +3676,7 @@ type Clocks struct {
 
 func (x *Clocks) Reset() {
 	*x = Clocks{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[42]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3618,7 +3688,7 @@ func (x *Clocks) String() string {
 func (*Clocks) ProtoMessage() {}
 
 func (x *Clocks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[42]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3631,7 +3701,7 @@ func (x *Clocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clocks.ProtoReflect.Descriptor instead.
 func (*Clocks) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{42}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Clocks) GetMaxSkew() int64 {
@@ -3659,7 +3729,7 @@ type DropParked struct {
 
 func (x *DropParked) Reset() {
 	*x = DropParked{}
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[43]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3671,7 +3741,7 @@ func (x *DropParked) String() string {
 func (*DropParked) ProtoMessage() {}
 
 func (x *DropParked) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_log_catalog_commands_proto_msgTypes[43]
+	mi := &file_internal_log_catalog_commands_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3684,7 +3754,7 @@ func (x *DropParked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropParked.ProtoReflect.Descriptor instead.
 func (*DropParked) Descriptor() ([]byte, []int) {
-	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{43}
+	return file_internal_log_catalog_commands_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *DropParked) GetAborted() *audit.Event {
@@ -3698,7 +3768,7 @@ var File_internal_log_catalog_commands_proto protoreflect.FileDescriptor
 
 const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\n" +
-	"#internal/log/catalog/commands.proto\x12\x11lockvault.catalog\x1a\"internal/formats/audit/event.proto\x1a\"internal/log/catalog/records.proto\x1a\"internal/protocol/api/ticket.proto\"\xb4\x15\n" +
+	"#internal/log/catalog/commands.proto\x12\x11lockvault.catalog\x1a\"internal/formats/audit/event.proto\x1a\"internal/log/catalog/records.proto\x1a\"internal/protocol/api/ticket.proto\"\xf7\x15\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x19\n" +
 	"\x05fence\x18\" \x01(\x06H\x01R\x05fence\x88\x01\x01\x12\x1a\n" +
@@ -3743,7 +3813,9 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\fsource_holds\x18< \x01(\v2\x1e.lockvault.catalog.SourceHoldsH\x00R\vsourceHolds\x12\x17\n" +
 	"\x05count\x18\xd3\x01 \x01(\tH\x00R\x05count\x12:\n" +
 	"\bmeasured\x18\xd4\x01 \x01(\v2\x1b.lockvault.catalog.MeasuredH\x00R\bmeasured\x12J\n" +
-	"\x0ebucket_changed\x18\xdc\x06 \x01(\v2 .lockvault.catalog.BucketChangedH\x00R\rbucketChanged\x120\n" +
+	"\x0ebucket_changed\x18\xdc\x06 \x01(\v2 .lockvault.catalog.BucketChangedH\x00R\rbucketChanged\x12A\n" +
+	"\vround_ended\x18\xd8\x1d \x01(\v2\x1d.lockvault.catalog.RoundEndedH\x00R\n" +
+	"roundEnded\x120\n" +
 	"\x05adopt\x18\x1e \x01(\v2\x18.lockvault.catalog.AdoptH\x00R\x05adopt\x129\n" +
 	"\n" +
 	"adopt_part\x18\x1f \x01(\v2\x18.lockvault.catalog.StageH\x00R\tadoptPart\x12@\n" +
@@ -3821,7 +3893,11 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\fbucket_fence\x18\xdc\x06 \x01(\x06H\x00R\vbucketFence\x88\x01\x01\x12\x17\n" +
 	"\x06within\x18\xdd\x06 \x01(\fR\x06within\x12\x17\n" +
 	"\x06waived\x18\xb4\x06 \x01(\rR\x06waivedB\x0f\n" +
-	"\r_bucket_fence\"=\n" +
+	"\r_bucket_fence\"<\n" +
+	"\n" +
+	"RoundEnded\x12\x18\n" +
+	"\aarchive\x18\x01 \x01(\tR\aarchive\x12\x14\n" +
+	"\x05round\x18\x02 \x01(\rR\x05round\"=\n" +
 	"\rBucketChanged\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x06R\x05token\"Z\n" +
@@ -3976,7 +4052,7 @@ func file_internal_log_catalog_commands_proto_rawDescGZIP() []byte {
 	return file_internal_log_catalog_commands_proto_rawDescData
 }
 
-var file_internal_log_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_internal_log_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_internal_log_catalog_commands_proto_goTypes = []any{
 	(*Command)(nil),       // 0: lockvault.catalog.Command
 	(*Batch)(nil),         // 1: lockvault.catalog.Batch
@@ -3992,54 +4068,55 @@ var file_internal_log_catalog_commands_proto_goTypes = []any{
 	(*Stage)(nil),         // 11: lockvault.catalog.Stage
 	(*Checkpoint)(nil),    // 12: lockvault.catalog.Checkpoint
 	(*Commit)(nil),        // 13: lockvault.catalog.Commit
-	(*BucketChanged)(nil), // 14: lockvault.catalog.BucketChanged
-	(*Measured)(nil),      // 15: lockvault.catalog.Measured
-	(*Measurement)(nil),   // 16: lockvault.catalog.Measurement
-	(*Once)(nil),          // 17: lockvault.catalog.Once
-	(*OpenGroup)(nil),     // 18: lockvault.catalog.OpenGroup
-	(*CutOff)(nil),        // 19: lockvault.catalog.CutOff
-	(*GroupMember)(nil),   // 20: lockvault.catalog.GroupMember
-	(*CommitGroup)(nil),   // 21: lockvault.catalog.CommitGroup
-	(*GroupCommit)(nil),   // 22: lockvault.catalog.GroupCommit
-	(*Refusals)(nil),      // 23: lockvault.catalog.Refusals
-	(*Refuse)(nil),        // 24: lockvault.catalog.Refuse
-	(*Decide)(nil),        // 25: lockvault.catalog.Decide
-	(*GroupDecide)(nil),   // 26: lockvault.catalog.GroupDecide
-	(*Decision)(nil),      // 27: lockvault.catalog.Decision
-	(*Shredded)(nil),      // 28: lockvault.catalog.Shredded
-	(*Finish)(nil),        // 29: lockvault.catalog.Finish
-	(*Revise)(nil),        // 30: lockvault.catalog.Revise
-	(*Tick)(nil),          // 31: lockvault.catalog.Tick
-	(*Note)(nil),          // 32: lockvault.catalog.Note
-	(*Ration)(nil),        // 33: lockvault.catalog.Ration
-	(*Mirror)(nil),        // 34: lockvault.catalog.Mirror
-	(*Copied)(nil),        // 35: lockvault.catalog.Copied
-	(*Adopt)(nil),         // 36: lockvault.catalog.Adopt
-	(*Settled)(nil),       // 37: lockvault.catalog.Settled
-	(*Release)(nil),       // 38: lockvault.catalog.Release
-	(*GoAlone)(nil),       // 39: lockvault.catalog.GoAlone
-	(*Expect)(nil),        // 40: lockvault.catalog.Expect
-	(*Unpark)(nil),        // 41: lockvault.catalog.Unpark
-	(*Clocks)(nil),        // 42: lockvault.catalog.Clocks
-	(*DropParked)(nil),    // 43: lockvault.catalog.DropParked
-	(*api.Ticket)(nil),    // 44: lockvault.api.Ticket
-	(*Intent)(nil),        // 45: lockvault.catalog.Intent
-	(*Upload)(nil),        // 46: lockvault.catalog.Upload
-	(*Bucket)(nil),        // 47: lockvault.catalog.Bucket
-	(*SourceHolds)(nil),   // 48: lockvault.catalog.SourceHolds
-	(*audit.Event)(nil),   // 49: lockvault.audit.Event
-	(*LoneHold)(nil),      // 50: lockvault.catalog.LoneHold
-	(*LoneHolds)(nil),     // 51: lockvault.catalog.LoneHolds
-	(*Identity)(nil),      // 52: lockvault.catalog.Identity
-	(*Backup)(nil),        // 53: lockvault.catalog.Backup
-	(*Size)(nil),          // 54: lockvault.catalog.Size
-	(*Refusal)(nil),       // 55: lockvault.catalog.Refusal
-	(*History)(nil),       // 56: lockvault.catalog.History
-	(*Wrap)(nil),          // 57: lockvault.catalog.Wrap
-	(*audit.Seal)(nil),    // 58: lockvault.audit.Seal
+	(*RoundEnded)(nil),    // 14: lockvault.catalog.RoundEnded
+	(*BucketChanged)(nil), // 15: lockvault.catalog.BucketChanged
+	(*Measured)(nil),      // 16: lockvault.catalog.Measured
+	(*Measurement)(nil),   // 17: lockvault.catalog.Measurement
+	(*Once)(nil),          // 18: lockvault.catalog.Once
+	(*OpenGroup)(nil),     // 19: lockvault.catalog.OpenGroup
+	(*CutOff)(nil),        // 20: lockvault.catalog.CutOff
+	(*GroupMember)(nil),   // 21: lockvault.catalog.GroupMember
+	(*CommitGroup)(nil),   // 22: lockvault.catalog.CommitGroup
+	(*GroupCommit)(nil),   // 23: lockvault.catalog.GroupCommit
+	(*Refusals)(nil),      // 24: lockvault.catalog.Refusals
+	(*Refuse)(nil),        // 25: lockvault.catalog.Refuse
+	(*Decide)(nil),        // 26: lockvault.catalog.Decide
+	(*GroupDecide)(nil),   // 27: lockvault.catalog.GroupDecide
+	(*Decision)(nil),      // 28: lockvault.catalog.Decision
+	(*Shredded)(nil),      // 29: lockvault.catalog.Shredded
+	(*Finish)(nil),        // 30: lockvault.catalog.Finish
+	(*Revise)(nil),        // 31: lockvault.catalog.Revise
+	(*Tick)(nil),          // 32: lockvault.catalog.Tick
+	(*Note)(nil),          // 33: lockvault.catalog.Note
+	(*Ration)(nil),        // 34: lockvault.catalog.Ration
+	(*Mirror)(nil),        // 35: lockvault.catalog.Mirror
+	(*Copied)(nil),        // 36: lockvault.catalog.Copied
+	(*Adopt)(nil),         // 37: lockvault.catalog.Adopt
+	(*Settled)(nil),       // 38: lockvault.catalog.Settled
+	(*Release)(nil),       // 39: lockvault.catalog.Release
+	(*GoAlone)(nil),       // 40: lockvault.catalog.GoAlone
+	(*Expect)(nil),        // 41: lockvault.catalog.Expect
+	(*Unpark)(nil),        // 42: lockvault.catalog.Unpark
+	(*Clocks)(nil),        // 43: lockvault.catalog.Clocks
+	(*DropParked)(nil),    // 44: lockvault.catalog.DropParked
+	(*api.Ticket)(nil),    // 45: lockvault.api.Ticket
+	(*Intent)(nil),        // 46: lockvault.catalog.Intent
+	(*Upload)(nil),        // 47: lockvault.catalog.Upload
+	(*Bucket)(nil),        // 48: lockvault.catalog.Bucket
+	(*SourceHolds)(nil),   // 49: lockvault.catalog.SourceHolds
+	(*audit.Event)(nil),   // 50: lockvault.audit.Event
+	(*LoneHold)(nil),      // 51: lockvault.catalog.LoneHold
+	(*LoneHolds)(nil),     // 52: lockvault.catalog.LoneHolds
+	(*Identity)(nil),      // 53: lockvault.catalog.Identity
+	(*Backup)(nil),        // 54: lockvault.catalog.Backup
+	(*Size)(nil),          // 55: lockvault.catalog.Size
+	(*Refusal)(nil),       // 56: lockvault.catalog.Refusal
+	(*History)(nil),       // 57: lockvault.catalog.History
+	(*Wrap)(nil),          // 58: lockvault.catalog.Wrap
+	(*audit.Seal)(nil),    // 59: lockvault.audit.Seal
 }
 var file_internal_log_catalog_commands_proto_depIdxs = []int32{
-	44, // 0: lockvault.catalog.Command.ticket:type_name -> lockvault.api.Ticket
+	45, // 0: lockvault.catalog.Command.ticket:type_name -> lockvault.api.Ticket
 	1,  // 1: lockvault.catalog.Command.batch:type_name -> lockvault.catalog.Batch
 	9,  // 2: lockvault.catalog.Command.refile:type_name -> lockvault.catalog.Refile
 	10, // 3: lockvault.catalog.Command.dequeue:type_name -> lockvault.catalog.Queued
@@ -4047,88 +4124,89 @@ var file_internal_log_catalog_commands_proto_depIdxs = []int32{
 	5,  // 5: lockvault.catalog.Command.touch:type_name -> lockvault.catalog.Touch
 	6,  // 6: lockvault.catalog.Command.abort:type_name -> lockvault.catalog.Abort
 	13, // 7: lockvault.catalog.Command.commit:type_name -> lockvault.catalog.Commit
-	45, // 8: lockvault.catalog.Command.intend:type_name -> lockvault.catalog.Intent
-	24, // 9: lockvault.catalog.Command.refuse:type_name -> lockvault.catalog.Refuse
-	27, // 10: lockvault.catalog.Command.settle:type_name -> lockvault.catalog.Decision
-	29, // 11: lockvault.catalog.Command.finish:type_name -> lockvault.catalog.Finish
-	21, // 12: lockvault.catalog.Command.commit_group:type_name -> lockvault.catalog.CommitGroup
-	46, // 13: lockvault.catalog.Command.join:type_name -> lockvault.catalog.Upload
-	47, // 14: lockvault.catalog.Command.reserve_name:type_name -> lockvault.catalog.Bucket
-	25, // 15: lockvault.catalog.Command.decide:type_name -> lockvault.catalog.Decide
+	46, // 8: lockvault.catalog.Command.intend:type_name -> lockvault.catalog.Intent
+	25, // 9: lockvault.catalog.Command.refuse:type_name -> lockvault.catalog.Refuse
+	28, // 10: lockvault.catalog.Command.settle:type_name -> lockvault.catalog.Decision
+	30, // 11: lockvault.catalog.Command.finish:type_name -> lockvault.catalog.Finish
+	22, // 12: lockvault.catalog.Command.commit_group:type_name -> lockvault.catalog.CommitGroup
+	47, // 13: lockvault.catalog.Command.join:type_name -> lockvault.catalog.Upload
+	48, // 14: lockvault.catalog.Command.reserve_name:type_name -> lockvault.catalog.Bucket
+	26, // 15: lockvault.catalog.Command.decide:type_name -> lockvault.catalog.Decide
 	11, // 16: lockvault.catalog.Command.stage:type_name -> lockvault.catalog.Stage
 	12, // 17: lockvault.catalog.Command.checkpoint:type_name -> lockvault.catalog.Checkpoint
-	28, // 18: lockvault.catalog.Command.shredded:type_name -> lockvault.catalog.Shredded
-	30, // 19: lockvault.catalog.Command.revise:type_name -> lockvault.catalog.Revise
-	31, // 20: lockvault.catalog.Command.tick:type_name -> lockvault.catalog.Tick
-	32, // 21: lockvault.catalog.Command.note:type_name -> lockvault.catalog.Note
-	34, // 22: lockvault.catalog.Command.mirror:type_name -> lockvault.catalog.Mirror
-	18, // 23: lockvault.catalog.Command.open_group:type_name -> lockvault.catalog.OpenGroup
-	19, // 24: lockvault.catalog.Command.cut_off:type_name -> lockvault.catalog.CutOff
-	35, // 25: lockvault.catalog.Command.trail_copied:type_name -> lockvault.catalog.Copied
-	48, // 26: lockvault.catalog.Command.source_holds:type_name -> lockvault.catalog.SourceHolds
-	15, // 27: lockvault.catalog.Command.measured:type_name -> lockvault.catalog.Measured
-	14, // 28: lockvault.catalog.Command.bucket_changed:type_name -> lockvault.catalog.BucketChanged
-	36, // 29: lockvault.catalog.Command.adopt:type_name -> lockvault.catalog.Adopt
-	11, // 30: lockvault.catalog.Command.adopt_part:type_name -> lockvault.catalog.Stage
-	34, // 31: lockvault.catalog.Command.recover_trail:type_name -> lockvault.catalog.Mirror
-	39, // 32: lockvault.catalog.Command.go_alone:type_name -> lockvault.catalog.GoAlone
-	13, // 33: lockvault.catalog.Command.park:type_name -> lockvault.catalog.Commit
-	41, // 34: lockvault.catalog.Command.unpark:type_name -> lockvault.catalog.Unpark
-	49, // 35: lockvault.catalog.Command.await_officer:type_name -> lockvault.audit.Event
-	43, // 36: lockvault.catalog.Command.drop_parked:type_name -> lockvault.catalog.DropParked
-	40, // 37: lockvault.catalog.Command.expect:type_name -> lockvault.catalog.Expect
-	50, // 38: lockvault.catalog.Command.hold_alone:type_name -> lockvault.catalog.LoneHold
-	51, // 39: lockvault.catalog.Command.merge_holds:type_name -> lockvault.catalog.LoneHolds
-	38, // 40: lockvault.catalog.Command.release:type_name -> lockvault.catalog.Release
-	52, // 41: lockvault.catalog.Command.identify:type_name -> lockvault.catalog.Identity
-	0,  // 42: lockvault.catalog.Batch.commands:type_name -> lockvault.catalog.Command
-	3,  // 43: lockvault.catalog.Results.results:type_name -> lockvault.catalog.Result
-	46, // 44: lockvault.catalog.Begin.upload:type_name -> lockvault.catalog.Upload
-	8,  // 45: lockvault.catalog.Parts.difference:type_name -> lockvault.catalog.Difference
-	8,  // 46: lockvault.catalog.Refile.difference:type_name -> lockvault.catalog.Difference
-	7,  // 47: lockvault.catalog.Checkpoint.refs:type_name -> lockvault.catalog.Parts
-	53, // 48: lockvault.catalog.Commit.backup:type_name -> lockvault.catalog.Backup
-	7,  // 49: lockvault.catalog.Commit.refs:type_name -> lockvault.catalog.Parts
-	44, // 50: lockvault.catalog.Commit.ticket:type_name -> lockvault.api.Ticket
-	17, // 51: lockvault.catalog.Commit.once:type_name -> lockvault.catalog.Once
-	16, // 52: lockvault.catalog.Measured.shares:type_name -> lockvault.catalog.Measurement
-	54, // 53: lockvault.catalog.Measurement.added:type_name -> lockvault.catalog.Size
-	20, // 54: lockvault.catalog.OpenGroup.members:type_name -> lockvault.catalog.GroupMember
-	22, // 55: lockvault.catalog.CommitGroup.members:type_name -> lockvault.catalog.GroupCommit
-	13, // 56: lockvault.catalog.GroupCommit.commit:type_name -> lockvault.catalog.Commit
-	55, // 57: lockvault.catalog.Refusals.refusals:type_name -> lockvault.catalog.Refusal
-	45, // 58: lockvault.catalog.Refuse.intent:type_name -> lockvault.catalog.Intent
-	55, // 59: lockvault.catalog.Refuse.refusal:type_name -> lockvault.catalog.Refusal
-	45, // 60: lockvault.catalog.Decide.intent:type_name -> lockvault.catalog.Intent
-	53, // 61: lockvault.catalog.Decide.backup:type_name -> lockvault.catalog.Backup
-	7,  // 62: lockvault.catalog.Decide.refs:type_name -> lockvault.catalog.Parts
-	26, // 63: lockvault.catalog.Decide.members:type_name -> lockvault.catalog.GroupDecide
-	53, // 64: lockvault.catalog.Decide.standing:type_name -> lockvault.catalog.Backup
-	53, // 65: lockvault.catalog.GroupDecide.backup:type_name -> lockvault.catalog.Backup
-	8,  // 66: lockvault.catalog.GroupDecide.difference:type_name -> lockvault.catalog.Difference
-	55, // 67: lockvault.catalog.Decision.refusal:type_name -> lockvault.catalog.Refusal
-	56, // 68: lockvault.catalog.Decision.history:type_name -> lockvault.catalog.History
-	53, // 69: lockvault.catalog.Decision.ahead:type_name -> lockvault.catalog.Backup
-	57, // 70: lockvault.catalog.Revise.switch_secret:type_name -> lockvault.catalog.Wrap
-	49, // 71: lockvault.catalog.Note.event:type_name -> lockvault.audit.Event
-	33, // 72: lockvault.catalog.Note.ration:type_name -> lockvault.catalog.Ration
-	58, // 73: lockvault.catalog.Mirror.seal:type_name -> lockvault.audit.Seal
-	53, // 74: lockvault.catalog.Adopt.backup:type_name -> lockvault.catalog.Backup
-	7,  // 75: lockvault.catalog.Adopt.refs:type_name -> lockvault.catalog.Parts
-	49, // 76: lockvault.catalog.Adopt.events:type_name -> lockvault.audit.Event
-	45, // 77: lockvault.catalog.Adopt.pending:type_name -> lockvault.catalog.Intent
-	49, // 78: lockvault.catalog.Adopt.reinstate:type_name -> lockvault.audit.Event
-	37, // 79: lockvault.catalog.Adopt.settled:type_name -> lockvault.catalog.Settled
-	7,  // 80: lockvault.catalog.Expect.refs:type_name -> lockvault.catalog.Parts
-	57, // 81: lockvault.catalog.Unpark.twins_wrap:type_name -> lockvault.catalog.Wrap
-	17, // 82: lockvault.catalog.Unpark.once:type_name -> lockvault.catalog.Once
-	42, // 83: lockvault.catalog.Unpark.clocks:type_name -> lockvault.catalog.Clocks
-	49, // 84: lockvault.catalog.DropParked.aborted:type_name -> lockvault.audit.Event
-	85, // [85:85] is the sub-list for method output_type
-	85, // [85:85] is the sub-list for method input_type
-	85, // [85:85] is the sub-list for extension type_name
-	85, // [85:85] is the sub-list for extension extendee
-	0,  // [0:85] is the sub-list for field type_name
+	29, // 18: lockvault.catalog.Command.shredded:type_name -> lockvault.catalog.Shredded
+	31, // 19: lockvault.catalog.Command.revise:type_name -> lockvault.catalog.Revise
+	32, // 20: lockvault.catalog.Command.tick:type_name -> lockvault.catalog.Tick
+	33, // 21: lockvault.catalog.Command.note:type_name -> lockvault.catalog.Note
+	35, // 22: lockvault.catalog.Command.mirror:type_name -> lockvault.catalog.Mirror
+	19, // 23: lockvault.catalog.Command.open_group:type_name -> lockvault.catalog.OpenGroup
+	20, // 24: lockvault.catalog.Command.cut_off:type_name -> lockvault.catalog.CutOff
+	36, // 25: lockvault.catalog.Command.trail_copied:type_name -> lockvault.catalog.Copied
+	49, // 26: lockvault.catalog.Command.source_holds:type_name -> lockvault.catalog.SourceHolds
+	16, // 27: lockvault.catalog.Command.measured:type_name -> lockvault.catalog.Measured
+	15, // 28: lockvault.catalog.Command.bucket_changed:type_name -> lockvault.catalog.BucketChanged
+	14, // 29: lockvault.catalog.Command.round_ended:type_name -> lockvault.catalog.RoundEnded
+	37, // 30: lockvault.catalog.Command.adopt:type_name -> lockvault.catalog.Adopt
+	11, // 31: lockvault.catalog.Command.adopt_part:type_name -> lockvault.catalog.Stage
+	35, // 32: lockvault.catalog.Command.recover_trail:type_name -> lockvault.catalog.Mirror
+	40, // 33: lockvault.catalog.Command.go_alone:type_name -> lockvault.catalog.GoAlone
+	13, // 34: lockvault.catalog.Command.park:type_name -> lockvault.catalog.Commit
+	42, // 35: lockvault.catalog.Command.unpark:type_name -> lockvault.catalog.Unpark
+	50, // 36: lockvault.catalog.Command.await_officer:type_name -> lockvault.audit.Event
+	44, // 37: lockvault.catalog.Command.drop_parked:type_name -> lockvault.catalog.DropParked
+	41, // 38: lockvault.catalog.Command.expect:type_name -> lockvault.catalog.Expect
+	51, // 39: lockvault.catalog.Command.hold_alone:type_name -> lockvault.catalog.LoneHold
+	52, // 40: lockvault.catalog.Command.merge_holds:type_name -> lockvault.catalog.LoneHolds
+	39, // 41: lockvault.catalog.Command.release:type_name -> lockvault.catalog.Release
+	53, // 42: lockvault.catalog.Command.identify:type_name -> lockvault.catalog.Identity
+	0,  // 43: lockvault.catalog.Batch.commands:type_name -> lockvault.catalog.Command
+	3,  // 44: lockvault.catalog.Results.results:type_name -> lockvault.catalog.Result
+	47, // 45: lockvault.catalog.Begin.upload:type_name -> lockvault.catalog.Upload
+	8,  // 46: lockvault.catalog.Parts.difference:type_name -> lockvault.catalog.Difference
+	8,  // 47: lockvault.catalog.Refile.difference:type_name -> lockvault.catalog.Difference
+	7,  // 48: lockvault.catalog.Checkpoint.refs:type_name -> lockvault.catalog.Parts
+	54, // 49: lockvault.catalog.Commit.backup:type_name -> lockvault.catalog.Backup
+	7,  // 50: lockvault.catalog.Commit.refs:type_name -> lockvault.catalog.Parts
+	45, // 51: lockvault.catalog.Commit.ticket:type_name -> lockvault.api.Ticket
+	18, // 52: lockvault.catalog.Commit.once:type_name -> lockvault.catalog.Once
+	17, // 53: lockvault.catalog.Measured.shares:type_name -> lockvault.catalog.Measurement
+	55, // 54: lockvault.catalog.Measurement.added:type_name -> lockvault.catalog.Size
+	21, // 55: lockvault.catalog.OpenGroup.members:type_name -> lockvault.catalog.GroupMember
+	23, // 56: lockvault.catalog.CommitGroup.members:type_name -> lockvault.catalog.GroupCommit
+	13, // 57: lockvault.catalog.GroupCommit.commit:type_name -> lockvault.catalog.Commit
+	56, // 58: lockvault.catalog.Refusals.refusals:type_name -> lockvault.catalog.Refusal
+	46, // 59: lockvault.catalog.Refuse.intent:type_name -> lockvault.catalog.Intent
+	56, // 60: lockvault.catalog.Refuse.refusal:type_name -> lockvault.catalog.Refusal
+	46, // 61: lockvault.catalog.Decide.intent:type_name -> lockvault.catalog.Intent
+	54, // 62: lockvault.catalog.Decide.backup:type_name -> lockvault.catalog.Backup
+	7,  // 63: lockvault.catalog.Decide.refs:type_name -> lockvault.catalog.Parts
+	27, // 64: lockvault.catalog.Decide.members:type_name -> lockvault.catalog.GroupDecide
+	54, // 65: lockvault.catalog.Decide.standing:type_name -> lockvault.catalog.Backup
+	54, // 66: lockvault.catalog.GroupDecide.backup:type_name -> lockvault.catalog.Backup
+	8,  // 67: lockvault.catalog.GroupDecide.difference:type_name -> lockvault.catalog.Difference
+	56, // 68: lockvault.catalog.Decision.refusal:type_name -> lockvault.catalog.Refusal
+	57, // 69: lockvault.catalog.Decision.history:type_name -> lockvault.catalog.History
+	54, // 70: lockvault.catalog.Decision.ahead:type_name -> lockvault.catalog.Backup
+	58, // 71: lockvault.catalog.Revise.switch_secret:type_name -> lockvault.catalog.Wrap
+	50, // 72: lockvault.catalog.Note.event:type_name -> lockvault.audit.Event
+	34, // 73: lockvault.catalog.Note.ration:type_name -> lockvault.catalog.Ration
+	59, // 74: lockvault.catalog.Mirror.seal:type_name -> lockvault.audit.Seal
+	54, // 75: lockvault.catalog.Adopt.backup:type_name -> lockvault.catalog.Backup
+	7,  // 76: lockvault.catalog.Adopt.refs:type_name -> lockvault.catalog.Parts
+	50, // 77: lockvault.catalog.Adopt.events:type_name -> lockvault.audit.Event
+	46, // 78: lockvault.catalog.Adopt.pending:type_name -> lockvault.catalog.Intent
+	50, // 79: lockvault.catalog.Adopt.reinstate:type_name -> lockvault.audit.Event
+	38, // 80: lockvault.catalog.Adopt.settled:type_name -> lockvault.catalog.Settled
+	7,  // 81: lockvault.catalog.Expect.refs:type_name -> lockvault.catalog.Parts
+	58, // 82: lockvault.catalog.Unpark.twins_wrap:type_name -> lockvault.catalog.Wrap
+	18, // 83: lockvault.catalog.Unpark.once:type_name -> lockvault.catalog.Once
+	43, // 84: lockvault.catalog.Unpark.clocks:type_name -> lockvault.catalog.Clocks
+	50, // 85: lockvault.catalog.DropParked.aborted:type_name -> lockvault.audit.Event
+	86, // [86:86] is the sub-list for method output_type
+	86, // [86:86] is the sub-list for method input_type
+	86, // [86:86] is the sub-list for extension type_name
+	86, // [86:86] is the sub-list for extension extendee
+	0,  // [0:86] is the sub-list for field type_name
 }
 
 func init() { file_internal_log_catalog_commands_proto_init() }
@@ -4172,6 +4250,7 @@ func file_internal_log_catalog_commands_proto_init() {
 		(*Command_Count)(nil),
 		(*Command_Measured)(nil),
 		(*Command_BucketChanged)(nil),
+		(*Command_RoundEnded)(nil),
 		(*Command_Adopt)(nil),
 		(*Command_AdoptPart)(nil),
 		(*Command_RecoverTrail)(nil),
@@ -4188,7 +4267,7 @@ func file_internal_log_catalog_commands_proto_init() {
 		(*Command_Identify)(nil),
 	}
 	file_internal_log_catalog_commands_proto_msgTypes[13].OneofWrappers = []any{}
-	file_internal_log_catalog_commands_proto_msgTypes[30].OneofWrappers = []any{
+	file_internal_log_catalog_commands_proto_msgTypes[31].OneofWrappers = []any{
 		(*Revise_Damaged)(nil),
 		(*Revise_OpenSecret)(nil),
 		(*Revise_SwitchSecret)(nil),
@@ -4200,7 +4279,7 @@ func file_internal_log_catalog_commands_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_log_catalog_commands_proto_rawDesc), len(file_internal_log_catalog_commands_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   44,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

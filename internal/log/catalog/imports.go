@@ -82,8 +82,10 @@ func (m *machine) checkOrigin(a *applicant) error {
 		return ErrErasedHere(erased)
 	case live != nil:
 		return vault.Errorf(vault.Failed, "it has been imported already, as backup %s", live.ID())
+	case m.at.Site != 0 && Reserved(m, a.upload.Source): // the first site reserves the source, and so learns of earlier commits here
+		return vault.Errorf(vault.Busy, "the other site may be importing the same backup of %q", a.upload.Source)
 	}
-	return nil
+	return checkRounds(m, a.commit.Backup.Holds...).Err()
 }
 
 // wayOfUpload tells how a record that has an upload of its own came about. b may be nil.

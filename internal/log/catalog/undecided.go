@@ -1,6 +1,11 @@
 package catalog
 
-import "github.com/lockvault/lockvault/internal/log/rsm"
+import (
+	"math"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+)
 
 // Undecided counts the changes that a home has logged, and whose decision it has yet to hear.
 type Undecided struct {
@@ -23,4 +28,16 @@ func CountUndecided(r rsm.Reader) (count Undecided) {
 		}
 	}
 	return count
+}
+
+// UndecidedAmong returns the sequence numbers of those of this home's undecided commits and changes that matter.
+// The backup is nil for an intent that has none.
+func UndecidedAmong(r rsm.Reader, matters func(*Backup, *Intent) bool) map[vault.BackupID]uint64 {
+	undecided := map[vault.BackupID]uint64{}
+	for _, o := range Intents(r, math.MaxInt) {
+		if !o.Intent.Decided && matters(liveBackup(r, o.ID), o.Intent) {
+			undecided[o.ID] = o.Intent.Sequence
+		}
+	}
+	return undecided
 }

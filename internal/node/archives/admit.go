@@ -145,6 +145,14 @@ func (s *Service) admitImport(ctx context.Context, from *vault.Identity, past *a
 	return err
 }
 
+// Reserve implements gateway.Imports. Where both sites add one backup at once, the first goes ahead (see catalog.checkOrigin).
+func (s *Service) Reserve(ctx context.Context, u *catalog.Upload) error {
+	if u.ID().Home() != 0 {
+		return nil
+	}
+	return s.ReserveSource(ctx, u.ID(), u.Source)
+}
+
 // Admitted implements gateway.Imports. It may be repeated.
 func (s *Service) Admitted(ctx context.Context, from *vault.Identity, id vault.BackupID, past *api.Past) error {
 	b, err := s.Twin.Backup(ctx, id)
@@ -161,9 +169,6 @@ func (s *Service) Admitted(ctx context.Context, from *vault.Identity, id vault.B
 			event.Action, event.Detail = "import", fmt.Sprintf("%s, from archive %.64s", event.Detail, past.Archive)
 		}
 		err = s.Twin.Note(ctx, escrow.KeyOf("import"+string(b.Id), 0), event)
-	}
-	if err == nil && past.Archive != "" {
-		err = s.stillLive(ctx, past, id, from.Name)
 	}
 	if err != nil {
 		return vault.Errorf(vault.Unknown, "backup %s is committed, but the cases and the audit trail may not have been told: %v", id, err.Error())

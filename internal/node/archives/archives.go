@@ -51,6 +51,8 @@ type Config struct {
 	Trust      *pki.Trust
 	// Compared reports whether the cell has caught up with its twin.
 	Compared func() bool
+	// ReserveSource returns once the twin holds back its commits of a source, and this replica has all its earlier ones.
+	ReserveSource func(ctx context.Context, upload vault.BackupID, source string) error
 	// Local makes clients' calls to this node, in somebody's name.
 	Local func(*vault.Identity) wire.Caller
 	// Retagged returns an object's present tags, or nil if they have not changed since its commit.
@@ -74,6 +76,7 @@ func New(config Config) *Service {
 	readCall.Handle(s.Server, s.serveRead)
 	signCall.Handle(s.Server, s.serveSign)
 	findCall.Handle(s.Server, s.serveFind)
+	endRoundCall.Handle(s.Server, s.serveEndRound)
 	return s
 }
 
@@ -129,10 +132,6 @@ func (s *Service) read(ctx context.Context, name string) (*api.Archive, error) {
 
 func errNoSuch(name string) error {
 	return vault.Errorf(vault.NotFound, "this cluster knows no archive %q", name)
-}
-
-func errRetired(name string) error {
-	return vault.Errorf(vault.Locked, "archive %q has been retired meanwhile", name)
 }
 
 func (s *Service) list(ctx context.Context, _ *vault.Identity, _ *api.Empty) (*api.ArchiveList, error) {
@@ -221,39 +220,4 @@ func (st *step) save(a *api.Archive, action, detail string) error {
 	st.Put(record.Archive, []byte(a.Name), value)
 	st.request.Events = append(st.request.Events, &catalog.Event{Action: action, By: st.from.Name, Detail: a.Name + ": " + detail})
 	return err
-}
-
-// retire records that a copy is destroyed. Its client then has the holds ended, and finishes.
-func (s *Service) retire(ctx context.Context, from *vault.Identity, asked *api.ArchiveChange) (*api.ArchiveReply, error) {
-	round := asked.Archive.GetRound()
-	a, err := s.change(ctx, from, asked, func(st *step) error {
-		a := st.was
-		switch {
-		case asked.Step == api.ArchiveChange_FINISH && a.GetRound() == round && a.GetState() == api.Archive_RETIRING:
-			a.State = api.Archive_RETIRED
-			return st.save(a, "archive retired", "its holds have ended")
-		case asked.Step != api.ArchiveChange_BEGIN:
-			return nil
-		case a == nil && round == 0:
-			return errNoSuch(asked.Archive.Name)
-		case a.GetRound() < round: // the holds have outlasted their record, as after both sites went back to old disks
-			a = &api.Archive{Name: asked.Archive.Name, Round: round}
-		case !a.IsLive():
-			return nil
-		}
-		if err := st.approved("record that archive %q%s is destroyed, and end its holds", a.Name, describe(a)); err != nil {
-			return err
-		}
-		a.State, a.Retired, a.RetiredBy, a.Importer = api.Archive_RETIRING, st.today, from.Name, ""
-		return st.save(a, "archive retire", "its copy or its key is destroyed")
-	})
-	return &api.ArchiveReply{Archive: a}, err
-}
-
-// describe tells one use of a name from another.
-func describe(a *api.Archive) string {
-	if len(a.Id) == 0 {
-		return ", of which only holds are left,"
-	}
-	return fmt.Sprintf(" (%x), sealed to the key %s,", a.Id, a.Recipient)
 }

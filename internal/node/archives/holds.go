@@ -86,18 +86,6 @@ func (s *Service) end(ctx context.Context, id vault.BackupID, holds []*api.Hold,
 	return nil
 }
 
-// unlessRetired follows the placing of holds. A retirement that has begun meanwhile may have missed them, so it takes them back.
-func (s *Service) unlessRetired(ctx context.Context, request *api.ArchiveHolds, by string) error {
-	a, err := s.read(ctx, request.Name)
-	if err != nil || a.IsLive() && a.Round == request.Round {
-		return err
-	}
-	if err := s.releaseRetired(ctx, a, request, by); err != nil {
-		return err
-	}
-	return errRetired(a.Name)
-}
-
 func (s *Service) hold(ctx context.Context, from *vault.Identity, request *api.ArchiveHolds) (*api.ArchiveHoldsReply, error) {
 	a, err := s.read(ctx, request.Name)
 	if err == nil {
@@ -115,9 +103,6 @@ func (s *Service) hold(ctx context.Context, from *vault.Identity, request *api.A
 		}
 		return nil
 	})
-	if retired := s.unlessRetired(ctx, request, from.Name); retired != nil {
-		return nil, retired
-	}
 	if err != nil {
 		return nil, err
 	}
@@ -157,18 +142,16 @@ func (s *Service) pasts(ctx context.Context, request *api.ArchiveHolds) (*api.Ar
 	return reply, vault.NoEffect(err)
 }
 
+// release ends holds only if the record shows their round to be over.
 func (s *Service) release(ctx context.Context, from *vault.Identity, request *api.ArchiveHolds) (*api.Empty, error) {
 	a, err := s.read(ctx, request.Name)
 	if err != nil {
 		return nil, err
 	}
-	return new(api.Empty), s.releaseRetired(ctx, a, request, from.Name)
-}
-
-// releaseRetired ends holds only if the record shows their round to be over.
-func (s *Service) releaseRetired(ctx context.Context, a *api.Archive, request *api.ArchiveHolds, by string) error {
 	if request.Round > a.Round || request.Round == a.Round && a.IsLive() {
-		return vault.Errorf(vault.Locked, "archive %q has not been retired", a.Name)
+		return nil, vault.Errorf(vault.Locked, "archive %q has not been retired", a.Name)
 	}
-	return s.eachBackup(ctx, request, func(_ int, b *catalog.Backup) error { return s.end(ctx, b.ID(), b.Holds, a.Name, request.Round, by) })
+	return new(api.Empty), s.eachBackup(ctx, request, func(_ int, b *catalog.Backup) error {
+		return s.end(ctx, b.ID(), b.Holds, a.Name, request.Round, from.Name)
+	})
 }

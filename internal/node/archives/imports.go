@@ -103,7 +103,7 @@ func (st *step) addBuckets(a *api.Archive, all []*api.Bucket) error {
 func (st *step) finishImport(asked *api.Archive) error {
 	a := st.was
 	if !a.IsLive() || a.Round != asked.Round {
-		return errRetired(asked.Name)
+		return catalog.ErrRetired(asked.Name)
 	}
 	if a.Importer != st.from.Name {
 		return nil
@@ -137,7 +137,7 @@ func (s *Service) importing(ctx context.Context, from *vault.Identity, past *api
 	case err != nil:
 		return nil, err
 	case !a.IsLive() || a.Round != past.Round:
-		return nil, errRetired(a.Name)
+		return nil, catalog.ErrRetired(a.Name)
 	case a.Importer != from.Name || !policy.Matches(a.Sources, past.Source) || !from.Owns(past.Source):
 		return nil, vault.Errorf(vault.Denied, "this credential has no approval to import source %q from archive %q", past.Source, a.Name)
 	}
@@ -205,10 +205,7 @@ func (s *Service) adopt(ctx context.Context, from *vault.Identity, request *api.
 			return nil, err
 		}
 	}
-	if b, err = s.lengthenLock(ctx, from, b, past); err != nil {
-		return nil, err
-	}
-	return b, s.stillLive(ctx, past, id, from.Name)
+	return s.lengthenLock(ctx, from, b, past)
 }
 
 func (s *Service) lengthenLock(ctx context.Context, from *vault.Identity, b *api.Backup, past *api.Past) (*api.Backup, error) {
@@ -222,13 +219,4 @@ func (s *Service) lengthenLock(ctx context.Context, from *vault.Identity, b *api
 	}
 	in := &catalog.Intent{Action: catalog.Action_LOCK, By: from.Name, AtLeast: true}
 	return s.changeBackup(ctx, vault.BackupID(b.Id), &twin.Change{Intent: in, Lock: lock})
-}
-
-// stillLive is unlessRetired for one imported backup, which may be in another cell.
-func (s *Service) stillLive(ctx context.Context, past *api.Past, id vault.BackupID, by string) error {
-	a, err := s.read(ctx, past.Archive)
-	if err != nil || a.Round < past.Round || a.IsLive() && a.Round == past.Round {
-		return err
-	}
-	return s.end(ctx, id, []*api.Hold{api.ArchiveHold(a.Name, past.Round, by)}, a.Name, past.Round, by)
 }

@@ -83,7 +83,7 @@ func (st *step) beginWriting(asked *api.Archive) error {
 func checkWriter(a *api.Archive, round uint32, from *vault.Identity) error {
 	switch {
 	case !a.IsLive() || a.Round != round:
-		return errRetired(a.GetName())
+		return catalog.ErrRetired(a.GetName())
 	case a.State != api.Archive_WRITING:
 		return vault.Errorf(vault.Failed, "archive %q is finished", a.Name)
 	case a.By != from.Name:

@@ -13,6 +13,7 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
+	"github.com/lockvault/lockvault/internal/stores/twin"
 )
 
 // These are the steps by which a change comes into force in its bucket's cell. See catalog/bucket_fence.go.
@@ -54,21 +55,9 @@ func (s *service) serveFence(ctx context.Context, _ *vault.Identity, b *api.Buck
 	if _, err := s.Log.Propose(ctx, rsm.Catalog, catalog.ToMoveBucketFence(b.Source(), rand.Uint64()).Encode()); err != nil {
 		return nil, err
 	}
-	earlier := s.undecided(b)
-	return new(api.Empty), pace.Retry(ctx, site.ElectionPatience, func() error {
-		for id, sequence := range s.undecided(b) {
-			if earlier[id] == sequence {
-				return vault.Errorf(vault.Busy, "backup %s is still being committed or changed", id)
-			}
-		}
-		return nil
+	return new(api.Empty), twin.AwaitDecisions(ctx, s.Log, func(backup *catalog.Backup, _ *catalog.Intent) bool {
+		return backup.GetSource() == b.Source()
 	})
-}
-
-func (s *service) undecided(b *api.Bucket) map[vault.BackupID]uint64 {
-	state, release := s.Log.Snapshot()
-	defer release()
-	return catalog.UndecidedIn(state, b.Source())
 }
 
 // checkCompared keeps out a cell that may be on old disks (R16).

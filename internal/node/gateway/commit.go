@@ -64,6 +64,9 @@ func (g *Gateway) commitOpen(ctx context.Context, from *vault.Identity, request 
 		return nil, err
 	}
 	b, err := g.makeDurable(ctx, u, request)
+	if err == nil && request.Past != nil {
+		err = g.Imports.Reserve(ctx, u.Upload)
+	}
 	if vault.KindOf(err) == vault.Denied {
 		err = g.Twin.UnlessBehind(ctx, u.Upload, err)
 	}

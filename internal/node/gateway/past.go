@@ -13,6 +13,8 @@ import (
 type Imports interface {
 	// Admit refuses a past that the caller may not give an upload. It completes the past's holds.
 	Admit(ctx context.Context, from *vault.Identity, u *catalog.Upload, past *api.Past) error
+	// Reserve keeps the other site from adding the same backup meanwhile. The upload must be open there.
+	Reserve(ctx context.Context, u *catalog.Upload) error
 	// Admitted follows the commit, which is not acknowledged without it.
 	Admitted(ctx context.Context, from *vault.Identity, id vault.BackupID, past *api.Past) error
 }

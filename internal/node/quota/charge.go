@@ -74,7 +74,7 @@ func (s *Service) judgeForBothSites(ctx context.Context, b Backup, limit uint64,
 		charge.Allowance.Bytes -= other
 		return charge, nil
 	}
-	if err := s.reserve(ctx, cmp.Or(b.Group, b.ID()), b.Source); err != nil {
+	if err := s.Reserve(ctx, cmp.Or(b.Group, b.ID()), b.Source); err != nil {
 		return nil, err
 	}
 	if charge, err = s.judge(ctx, b, limit, elsewhere); err == nil {

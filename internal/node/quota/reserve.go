@@ -18,8 +18,8 @@ const drainPatience = time.Second
 
 var reserveCall = wire.NewMethod[catalog.Command, api.Empty]("quota.reserve", vault.RoleNode, wire.NeedsLeader)
 
-// reserve returns once the twin holds back its commits of the source, and this replica lists all its earlier ones.
-func (s *Service) reserve(ctx context.Context, upload vault.BackupID, source string) error {
+// Reserve returns once the twin holds back its commits of the source, and this replica lists all its earlier ones.
+func (s *Service) Reserve(ctx context.Context, upload vault.BackupID, source string) error {
 	if _, err := reserveCall.Call(ctx, site.Twin(s.config.Peers), catalog.ToReserve(upload, source)); err != nil {
 		return vault.NoEffect(err)
 	}
