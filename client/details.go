@@ -66,7 +66,7 @@ func (c *Client) backups(ctx context.Context, options ListOptions) iter.Seq2[*Li
 		if self, err := c.config.Identity(); needed || options.Details && err == nil && self.Has(api.Readers) {
 			ask = c.detailedPage(needed)
 		}
-		for l, err := range c.merge(ctx, request, ask) {
+		for l, err := range c.withOwnMarks(ctx, c.merge(ctx, request, ask)) {
 			if (err != nil || !slices.ContainsFunc(options.Labels, l.Details.lacks)) && !yield(l, err) {
 				return
 			}

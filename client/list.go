@@ -146,7 +146,7 @@ func listingOf(b *api.Backup) (*Listing, error) {
 // oldest first. It holds one page for each cell in memory. An error comes last.
 func (c *Client) List(ctx context.Context, source string) (results iter.Seq2[*Listing, error]) {
 	defer giveKinds(&results)
-	return c.list(ctx, &api.ListRequest{Source: source})
+	return c.withOwnMarks(ctx, c.list(ctx, &api.ListRequest{Source: source}))
 }
 
 // cellPage is what is left of one cell's current page.
@@ -252,7 +252,7 @@ func (c *Client) listAll(ctx context.Context, request *api.ListRequest) (all []*
 // Describe returns one backup's listing.
 func (c *Client) Describe(ctx context.Context, id BackupID) (_ *Listing, failure error) {
 	defer giveKind(&failure)
-	for listing, err := range c.list(ctx, &api.ListRequest{IdPrefix: id.String()}) {
+	for listing, err := range c.withOwnMarks(ctx, c.list(ctx, &api.ListRequest{IdPrefix: id.String()})) {
 		return listing, err
 	}
 	return nil, vault.Errorf(NotFound, "no such backup: %s", id)

@@ -88,42 +88,6 @@ func (s *survey) nameOlderJobs(ctx context.Context) {
 	correctShrinkage(s.backups)
 }
 
-// correctShrinkage is for dumps that were marked as shrunk from another job's of the same name. Each is held against its own job's.
-func correctShrinkage(backups []*Listing) {
-	for i, l := range backups {
-		isBaseOfAnother := func(b *Listing) bool {
-			return b.Series == l.Series && b.Details != nil && b.streamJob != l.streamJob && b.LogicalBytes == l.ShrunkFrom
-		}
-		if l.ShrunkFrom == 0 || l.Details == nil || !slices.ContainsFunc(backups[:i], isBaseOfAnother) {
-			continue
-		}
-		l.ShrunkFrom = 0
-		for _, b := range slices.Backward(backups[:i]) {
-			if b.SameSeries(l) && b.ShrunkFrom == 0 {
-				if l.LogicalBytes < (b.LogicalBytes+1)/2 && l.Created.Sub(b.Created) <= policy.ShrinkWindow {
-					l.ShrunkFrom = b.LogicalBytes
-				}
-				break
-			}
-		}
-	}
-}
-
-// shrunkFrom returns a new backup's mark, corrected if the nodes could not yet tell its job from others of the same name.
-func (c *Client) shrunkFrom(ctx context.Context, saved *api.Backup) uint64 {
-	l, err := listingOf(saved)
-	if err != nil || l.ShrunkFrom == 0 || !l.JobUnknown || l.Files != 1 || l.Parked {
-		return saved.GetShrunkFrom()
-	}
-	ctx, cancel := context.WithTimeout(ctx, surveyPatience)
-	defer cancel()
-	s := &survey{c: c}
-	if s.read(ctx, l) != nil {
-		return saved.ShrunkFrom
-	}
-	return s.chosen.ShrunkFrom
-}
-
 // describeLines adds details to the last backups of the recent lines, if there are several.
 func (s *survey) describeLines(ctx context.Context) {
 	others := s.recentOthers()

@@ -35,8 +35,11 @@ A tester (a model) upgraded real clusters of 0.7.0, and found three faults in th
 
 - A dump that came just after `upgrade finish` began the new series with no predecessor, so one that was cut off passed unmarked. It now joins the stored series, and moves with it. Refusing it meanwhile would have let one unreadable key stop a job.
 - A site on old disks had the stored dumps unidentified and the adopted ones identified, and locked the first of those too. A stream now gets no lock by its series while an earlier one is in the other state.
-- The smaller of two dumps kept its false mark of having shrunk. That mark is now worked out again within its own job. Until then the client does the same from the labels, for what `backup` prints and for `last-normal`, which otherwise passed over each of the smaller job's dumps.
+- The smaller of two dumps kept its false mark of having shrunk. That mark is now worked out again within its own job. Until then the client does the same from the labels, for listings, for what `backup` prints and for `last-normal`, which otherwise passed over each of the smaller job's dumps.
 
 ## What is left
 
 A job that keeps its name and its file, and is given another command, continues its series. The nodes never see the command.
+
+A credential that may not read labels still sees the false mark until the source is identified. Below level 4 every replica must log the mark that 0.7.0 would, and any listing may be answered by a node of 0.7.0.
+That node tells such a credential nothing by which two jobs differ. The client could only hide every mark of a dump, and with it the true ones.

@@ -167,7 +167,14 @@ func TestZ1_ADumpIsComparedWithTheStoredOnesBeforeTheyAreIdentified(t *testing.T
 		sized("orders", 9000)
 		payroll = append(payroll, sized("payroll", 1000), sized("payroll", 400))
 		orders := sized("orders", 9000)
-		require.EqualValues(t, 9000, d.Describe("east", payroll[1]).ShrunkFrom)
+		require.EqualValues(t, 9000, d.record(nodetest.East, payroll[1]).ShrunkFrom.GetLogicalBytes(), "as 0.7.0 logs it")
+		marks := map[client.BackupID]uint64{}
+		for _, l := range nodetest.Collect(t, d.Client("east").List(d.Ctx, "")) {
+			marks[l.ID] = l.ShrunkFrom
+			require.Equal(t, l.ShrunkFrom, d.Describe("east", l.ID).ShrunkFrom)
+		}
+		require.Zero(t, marks[payroll[1]], "a listing goes by the labels")
+		require.EqualValues(t, 1000, marks[payroll[2]])
 
 		d.BeforeProposals(func(p *nodetest.Proposal) {
 			var c catalog.Command
@@ -183,6 +190,7 @@ func TestZ1_ADumpIsComparedWithTheStoredOnesBeforeTheyAreIdentified(t *testing.T
 		require.Equal(t, d.record(nodetest.West, orders).Line(), d.record(nodetest.West, cutOff).Line())
 		for id, from := range map[client.BackupID]uint64{cutOff: 9000, payroll[1]: 0, payroll[2]: 1000} {
 			require.Equal(t, from, d.Describe("west", id).ShrunkFrom, "only what has shrunk from its own job's backup is marked")
+			require.Equal(t, from, d.record(nodetest.West, id).ShrunkFrom.GetLogicalBytes())
 		}
 	})
 }
