@@ -123,3 +123,33 @@ The old build's second night gives no figures, since a generator writes its reco
 **Night 3 failed.** Twelve generators ended with exit 5 or 6 in an erasure, each after a node had hung up on it. No backup failed. The other eight finished, and found their listings and 898,560 restores right.
 Cleanup left 195 duplicates among 65 million chunks. A client counted the time that a node had worked on its call against its patience, so two hang-ups ended any slow command.
 It no longer does, which a test in simulated time shows. That has not run at this size.
+
+## The hosts, or the code?
+
+Release 0.6.0 played the second night in 28 s, at 3.4 ms a backup, on [another set of machines](full-stand-in.md#the-third-visit). The runs above took 100 s, at 10 to 12 ms.
+Is that the hosts' noise, or did 0.7.0 or this release lose something that one machine does not show? Does demotion gain more than it costs, and where does the kernel's quarter go?
+A quarter of the machines can answer, if all the builds run on one set.
+
+It had 250 nodes on 32 hosts, and five generators with 10,240 backups at once. Every run was stopped before its listings and restores, so **no answer was compared**. No backup failed.
+
+| In this order | Backups a second, in later nights | The nodes' CPU a backup, ms |
+| --- | --- | --- |
+| 0.6.0 | 9,200 | 3.7 |
+| 22270eac without demotion, twelve minutes later | 5,700 to 6,100 | 4.5 |
+| 0.6.0 again, with only three of the generators in step | About 4,900 | About 4.9 |
+
+**It is the hosts.** The same release lost nearly half of its pace on one set within twenty minutes, so only runs that alternate can be compared. Nothing shows a loss since 0.6.0, and nothing shows a gain.
+Five to eight of the 32 hosts lost a quarter to three quarters of their time to other tenants. Two of the four catalog leaders stood on the worst two. Each group needs some of those hosts at several steps in a row, so the others were half idle.
+Of the samples that were not idle, the nodes had 63%, and the tunnels and their kernel threads 31%. No part of the nodes stood out: applying took 15%, the scheduler 10% and handshakes 9%.
+
+Then one running cluster of d6895fc2, whose demotion no longer hangs up, played five nights with [the watch](slowness-as-routing.md) switched off and five with it on. These are the later nights, of 130,000 backups each.
+
+| | Off, three nights | On, five nights |
+| --- | --- | --- |
+| It took, s | 19.8 to 20.8 | 21.5 to 27.7 |
+| A backup's p99, s | 2.7 to 3.8 | 4.7 to 6.8 |
+| Calls repeated | 0 | 2,500 to 13,400 |
+| Taken by other tenants | 16 to 20% | 16 to 23% |
+| In the kernel; the disk was busy | 19%; 18 to 20% | 24 to 25%; 30 to 36% |
+
+**Demotion still cost more than it gained.** Some node of every cell always lagged, so the probes and their syncs ran all night, and took a tenth of every host. There were 121 demotions in 200 s.
