@@ -46,6 +46,21 @@ func TestR17_AFileThatHadAWriterIsReadAgain(t *testing.T) {
 	require.Empty(t, g.opened(dir, false))
 }
 
+// The first backup finds no writer, and so leaves the page dirty.
+func TestR17_AMapThatIsMadeLaterShowsItsWriteToADirtyPage(t *testing.T) {
+	g, dir := newGateway(t, 1024), stampedFolder(t, map[string]string{"mapped": "1", "quiet": "2"})
+	g.opened(dir, false)
+	writer, err := os.OpenFile(filepath.Join(dir, "mapped"), os.O_RDWR, 0)
+	require.NoError(t, err)
+	page, err := unix.Mmap(int(writer.Fd()), 0, 1, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_POPULATE)
+	require.NoError(t, err)
+	require.NoError(t, writer.Close())
+	page[0] += 2
+	require.NoError(t, unix.Munmap(page))
+	require.Equal(t, []string{"mapped"}, g.opened(dir, false))
+	g.requireFiles(map[string]string{"mapped": "3", "quiet": "2"})
+}
+
 func TestR17_NothingIsInheritedFromABackupThatAskedForLessProof(t *testing.T) {
 	g, dir := newGateway(t, 1024), stampedFolder(t, map[string]string{"file": "1"})
 	g.opened(dir, false)

@@ -50,6 +50,12 @@ func (v volume) mayBeInWrite(h handle, n *Node) bool {
 	return time.Since(n.ChangeTime) <= longestWrite && (!v.local || h.mayHaveWriter())
 }
 
+// mayBeMapped is false for a file in which mayBeInWrite has looked for a writer and found none. A later memory map moves the times
+// with its first write to each page, dirty or not. Writing the pages out would cost a request to the disk for each fresh file.
+func (v volume) mayBeMapped(n *Node, inWrite bool) bool {
+	return inWrite || v.mapping != writtenBack || time.Since(n.ChangeTime) > longestWrite
+}
+
 // MayHaveChangedSince allows for a file server whose clock is behind.
 func MayHaveChangedSince(e *tree.Entry, t time.Time) bool {
 	return e.ChangeTime.Add(longestWrite).After(t)
