@@ -36,6 +36,12 @@ func (l *lastPut) open() {
 	l.taking = true
 }
 
+func (l *lastPut) isTaking() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.taking
+}
+
 // take copies sealed chunks and settles them, if it is open and has room for all.
 func (l *lastPut) take(wants []want) bool {
 	l.mu.Lock()

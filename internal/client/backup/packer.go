@@ -56,6 +56,9 @@ func (p *packer) putSize() int {
 	if p.budget.size() >= leastLargePuts*largePutBytes {
 		return largePutBytes
 	}
+	if !p.cached && p.run.last.isTaking() { // so that a backup of a few MB makes one pack
+		return largePutBytes - api.MaxDraftBytes - lastTreeBytes
+	}
 	return putBytes
 }
 

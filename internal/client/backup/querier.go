@@ -9,13 +9,12 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
-// A query holds up to one part in queryShare of what has been asked before, and of the most that the budget may be.
+// A query holds up to one part in queryShare of the most that the budget may be. Under a limit of rate, it also holds no greater part of what has been asked before.
 // While queries find all their chunks, no put needs that budget, and they hold up to one part in largeQueryShare.
 const queryShare, largeQueryShare = 4, 2
 
 // querier asks about several groups of plain chunks at once, since a query costs the nodes a round of calls whatever
-// its size. Queries grow as the backup goes on, so a small one sends its first chunks early. Each group is then sealed
-// by itself, which keeps many cores busy, and they fill the puts in their order.
+// its size. Each group is then sealed by itself, which keeps many cores busy, and they fill the puts in their order.
 //
 // Its callers take turns: they hold the lock of the packer's plain gatherer, or no add is under way.
 type querier struct {
@@ -31,6 +30,11 @@ type querier struct {
 }
 
 func (q *querier) add(g *group) {
+	if q.askedBytes+q.waitingBytes == 0 {
+		// What a Save took from now on would need puts of its own, one after another. The upload opens while the query fills.
+		q.run.save.stopTaking()
+		q.running.Go(func() { _, _ = q.run.needUpload() }) // a failure fails the run
+	}
 	if q.waitingChunks+len(g.wants) > api.MaxBatchChunks {
 		q.dispatch()
 	}
@@ -44,7 +48,12 @@ func (q *querier) add(g *group) {
 	}
 }
 
-func (q *querier) usualBytes() int { return min(q.askedBytes, q.budget.ceiling()) / queryShare }
+func (q *querier) usualBytes() int {
+	if q.run.BytesPerSecond > 0 { // it sends its first chunks early
+		return min(q.askedBytes, q.budget.ceiling()) / queryShare
+	}
+	return q.budget.ceiling() / queryShare
+}
 
 // mayBeLarge reports whether a query of so many bytes fits in the memory that puts have left idle.
 func (q *querier) mayBeLarge(bytes int) bool {

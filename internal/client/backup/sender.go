@@ -18,9 +18,10 @@ import (
 )
 
 const (
-	// Once an upload has had this much to ask about, it takes the cell's nodes in turn.
-	stripeAfterBytes = 4 << 20
-	maxLanes         = 16
+	// Once an upload has had asideAfterBytes to ask about, it leaves the node where small backups meet. It takes the cell's
+	// nodes in turn only after stripeAfterBytes, since each costs a connection and a question to the other site.
+	asideAfterBytes, stripeAfterBytes = 4 << 20, 12 << 20
+	maxLanes                          = 16
 	// A smaller put than directBytes is not worth a further connection, and may share its pack.
 	directBytes = 1 << 20
 	// Puts go to putLanes nodes, about as many as can be under way. Among more cells than that, a backup moves on after putsPerWindow.
@@ -88,10 +89,25 @@ func (s *sender) count(plain, sealed int) {
 }
 
 func (s *sender) lane() int {
+	if s.askedBytes.Load() <= asideAfterBytes {
+		return 0
+	}
+	return s.firstLane() + s.nextTurn(&s.turns)%maxLanes
+}
+
+// firstLane is the first where no small backups meet. An object's upload begins at any node.
+func (s *sender) firstLane() int {
+	if s.run.Object != nil {
+		return 0
+	}
+	return 1
+}
+
+func (s *sender) nextTurn(turns *atomic.Int64) int {
 	if s.askedBytes.Load() <= stripeAfterBytes {
 		return 0
 	}
-	return 1 + int(s.turns.Add(1)%maxLanes) // never 0 again, where small backups meet
+	return int(turns.Add(1))
 }
 
 // release is the one rule for buffers: whoever took one from the pool gives it back, unless
@@ -216,17 +232,17 @@ func (s *sender) store(request *api.PutRequest, wants []want) ([]vault.Ref, erro
 
 // send makes a Put. Those of a large backup go straight to the site's cells, in turn.
 func (s *sender) send(u *upload, request *api.PutRequest) ([]vault.Ref, error) {
-	if s.askedBytes.Load() <= stripeAfterBytes || len(request.Sealed) < directBytes {
+	if s.askedBytes.Load() <= asideAfterBytes || len(request.Sealed) < directBytes {
 		return u.obtain(s.lane(), func(_ remote.Route, gateway wire.Caller) (granting, error) {
 			return api.Put.Call(u.ctx, gateway, request)
 		})
 	}
-	turn := int(s.directPuts.Add(1))
+	turn := s.nextTurn(&s.directPuts)
 	lane, number := turn%putLanes, turn
 	if len(s.run.Cluster.Map().Cells) > putLanes {
 		number = turn/putsPerWindow*putLanes + lane
 	}
-	return u.obtain(1+lane, func(route remote.Route, gateway wire.Caller) (granting, error) {
+	return u.obtain(s.firstLane()+lane, func(route remote.Route, gateway wire.Caller) (granting, error) {
 		cell := route.PackCell(number)
 		number++ // for a further try
 		request.Cell = new(uint32(cell))
