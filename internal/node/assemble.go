@@ -102,7 +102,7 @@ func (n *node) assemble() error {
 	})
 	n.reporters = append(n.reporters, n.peers.Report)
 	upgrade.Register(upgrade.Config{
-		Server: twinChecked{n}, UpdateMap: n.settings.Update, SpreadMap: n.settings.Spread,
+		Server: twinChecked{n}, Peers: n.peers, Log: n.cell, Logger: n.logger, UpdateMap: n.settings.Update, SpreadMap: n.settings.Spread,
 		Status: func(ctx context.Context) *api.StatusReply {
 			return n.status.Cluster(ctx, &api.StatusRequest{Quick: true})
 		},

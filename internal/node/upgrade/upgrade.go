@@ -8,10 +8,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/requests"
+	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/health"
 	"github.com/lockvault/lockvault/internal/protocol/site"
@@ -21,6 +23,9 @@ import (
 // Config is what the service needs.
 type Config struct {
 	Server wire.Registrar
+	Peers  site.Peers
+	Log    rsm.Log
+	Logger *slog.Logger
 	// Status returns the reports of all the nodes that answer.
 	Status    func(context.Context) *api.StatusReply
 	UpdateMap func(context.Context, *requests.Request, func(*site.Map) error) (*site.Map, error)
@@ -31,7 +36,10 @@ type Config struct {
 var errFinished = errors.New("the level is already the highest")
 
 // Register serves api.FinishUpgrade.
-func Register(config Config) { api.FinishUpgrade.Handle(config.Server, config.finish) }
+func Register(config Config) {
+	api.FinishUpgrade.Handle(config.Server, config.finish)
+	unmovedCall.Handle(config.Server, config.serveUnmoved)
+}
 
 func (c Config) finish(ctx context.Context, from *vault.Identity, asked *api.FinishUpgradeRequest) (*api.FinishUpgradeReply, error) {
 	request, err := requests.For(from, asked)
@@ -57,5 +65,11 @@ func (c Config) finish(ctx context.Context, from *vault.Identity, asked *api.Fin
 	if err != nil && !errors.Is(err, errFinished) {
 		return nil, err
 	}
-	return &api.FinishUpgradeReply{Level: uint32(cmp.Or(changed, unchanged).Level())}, c.SpreadMap(ctx)
+	if err := c.SpreadMap(ctx); err != nil {
+		return nil, err
+	}
+	if err := c.noteUnmovedSources(ctx); err != nil { // that only costs time
+		c.Logger.Warn("first backups will go on asking other cells, until a further `upgrade finish` ends that", "reason", err)
+	}
+	return &api.FinishUpgradeReply{Level: uint32(cmp.Or(changed, unchanged).Level())}, nil
 }

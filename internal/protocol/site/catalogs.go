@@ -116,7 +116,7 @@ func (m *Map) CellsFor(source string) []vault.CellID {
 
 // MayHaveHeld returns CellsFor, and then the cells that a source would have had if release 0.3.0 added the
 // others one by one. That release moved sources, and left no record of which cells it had added.
-// Every first backup asks them all, so a cluster that is known to be younger leaves those out.
+// Every first backup asks them all, so a cluster in which those are known to hold none leaves them out.
 func (m *Map) MayHaveHeld(source string) []vault.CellID {
 	key, cells := sourceKey(source), m.CellsFor(source)
 	for last := cells[len(cells)-1]; last > 0 && !m.Settings.GetSourcesUnmoved(); cells = append(cells, last) {

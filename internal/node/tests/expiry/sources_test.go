@@ -4,6 +4,7 @@ package expiry_test
 
 import (
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -46,6 +47,35 @@ func TestR17_ABackupIsComparedWithThoseInTheCellThatItsSourceHadBefore(t *testin
 			}
 		}
 		require.NotZero(t, moved)
+	})
+}
+
+func TestFirstBackupsStopAskingOtherCellsOnceNoneHasAMovedSource(t *testing.T) {
+	nodetest.WithTwoCellsMap(t, madeByAnOldRelease, func(t *testing.T, c nodetest.TwoCells) {
+		var asked atomic.Int64
+		c.Steer(func(call *nodetest.HeldCall) error {
+			if call.Method == "twin.precedent" {
+				asked.Add(1)
+			}
+			return call.Send()
+		})
+		early := clientOfOneCell(c.Steered)
+		defer early.Close()
+		moved, err := early.Backup(t.Context(), nodetest.Noise(1, 9<<10), client.BackupOptions{Source: c.Source})
+		require.NoError(t, err)
+		asksAfterFinish := func() bool {
+			_, err := c.Admin.FinishUpgrade(t.Context())
+			require.NoError(t, err)
+			time.Sleep(nodetest.SettleTime)
+			asked.Store(0)
+			_, err = c.Admin.Erase(t.Context(), c.Save("", c.Source))
+			require.NoError(t, err)
+			return asked.Load() > 0
+		}
+		require.True(t, asksAfterFinish())
+		_, err = c.Admin.Erase(t.Context(), moved.ID)
+		require.NoError(t, err)
+		require.False(t, asksAfterFinish())
 	})
 }
 
