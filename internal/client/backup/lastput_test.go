@@ -94,3 +94,13 @@ func TestTheLastPutLeavesRoomForDrafts(t *testing.T) {
 		require.Equal(t, fits, last.take([]want{chunk}), size)
 	}
 }
+
+func TestABackupOfAFewMegabytesMakesOneQueryAndOnePut(t *testing.T) {
+	for name, f := range map[string]*folder{"one batch": newFolder(1, 3<<20-1), "many": newFolder(2500, 2<<10)} {
+		g := newGateway(t, 64<<10)
+		g.backUp(f)
+		require.Equal(t, 1, g.count(api.Query.Name), name)
+		require.Equal(t, 1, g.count(api.Put.Name), name)
+		require.NotZero(t, g.backups[0].root.Ref.Slot, "the root has no pack to itself")
+	}
+}

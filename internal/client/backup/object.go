@@ -2,8 +2,6 @@ package backup
 
 import (
 	"context"
-	"slices"
-	"sync"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/source"
@@ -13,11 +11,8 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/site"
 )
 
-// MaxSmallObject is the size up to which an object is worth holding in memory, so that it can join a group.
-const MaxSmallObject = 512 << 10
-
-// stretchesAtOnce are prepared and sent while the tree waits for the first of them.
-const stretchesAtOnce = 64
+// MaxSmallObject is the size up to which an object is worth holding in memory, so that it can go in a Save.
+const MaxSmallObject = 2 << 20
 
 // Object makes a job's stream an object of a bucket (R25). Its StreamName may then be a path.
 type Object struct {
@@ -30,8 +25,11 @@ type Object struct {
 	// Conditional says that the object has rivals, and so needs an upload of its own.
 	Conditional bool
 	// Stretches, if there are any, give the bytes in place of the Stream. They are started in order, several at once.
-	Stretches []func(context.Context, *chunk.Cutter) (*Stretch, error)
+	Stretches []StretchMaker
 }
+
+// StretchMaker prepares one of an object's stretches.
+type StretchMaker = func(context.Context, *chunk.Cutter) (*Stretch, error)
 
 // Stretch is some of an object's bytes, most of which the cluster has already.
 type Stretch struct {
@@ -70,93 +68,4 @@ func foldersTo(path string) (folders []source.Node) {
 		}
 	}
 	return folders
-}
-
-// join records a file that is made of the object's stretches. It presents the IDs of their chunks as any upload does (R4).
-func (r *run) join() error {
-	queue := make(chan chan []*pending, stretchesAtOnce)
-	go func() {
-		defer close(queue)
-		var asked recent
-		for i := 0; i < len(r.Object.Stretches) && r.ctx.Err() == nil; i++ {
-			done := make(chan []*pending, 1)
-			queue <- done
-			go func() {
-				stretch, err := r.Object.Stretches[i](r.ctx, r.cutter)
-				r.check(err)
-				done <- r.sendStretch(stretch, &asked)
-			}()
-		}
-	}()
-	for done := range queue {
-		for _, p := range <-done {
-			pointer, err := p.wait(r.ctx)
-			if err == nil && r.ctx.Err() == nil {
-				r.check(r.content.Add(tree.Extent{Pointer: pointer, Length: int64(pointer.Size)}))
-			}
-		}
-	}
-	if r.ctx.Err() != nil {
-		return context.Cause(r.ctx)
-	}
-	for _, folder := range foldersTo(r.StreamName) {
-		r.check(r.record(&folder))
-	}
-	n := r.streamNode()
-	var err error
-	if n.Content, n.Size, err = r.content.Finish(); err != nil {
-		return err
-	}
-	return r.record(n)
-}
-
-// sendStretch returns a stretch's chunks in order. It settles those that no other stretch has asked about.
-func (r *run) sendStretch(s *Stretch, asked *recent) (chunks []*pending) {
-	if r.ctx.Err() != nil {
-		return nil
-	}
-	var fresh, stored []want
-	adopt := func(into *[]want, pointer vault.Pointer, plain []byte) {
-		p, isNew := asked.adopt(&vault.Pointer{Key: pointer.Key, Size: pointer.Size}, neverSplit)
-		chunks = append(chunks, p)
-		if isNew {
-			*into = append(*into, want{p, plain})
-		}
-	}
-	for _, plain := range s.Fresh {
-		adopt(&fresh, vault.Pointer{Key: r.Codec.Key(plain), Size: uint32(len(plain))}, plain)
-	}
-	for _, pointer := range s.Stored {
-		adopt(&stored, pointer, nil)
-	}
-	perPut := min(max(putBytes/r.cutter.Max(), 1), api.MaxBatchChunks)
-	var sending sync.WaitGroup
-	defer sending.Wait()
-	sending.Go(func() {
-		for some := range slices.Chunk(fresh, perPut) {
-			r.sender.sendNow(some)
-		}
-	})
-	for some := range slices.Chunk(stored, api.MaxBatchChunks) {
-		if !r.sender.query(some) {
-			continue
-		}
-		for lacking := range slices.Chunk(slices.DeleteFunc(some, want.isStored), perPut) {
-			r.check(readAll(r.ctx, s.Read, lacking))
-			r.sender.sendNow(lacking) // after a failure it only settles them
-		}
-	}
-	return chunks
-}
-
-func readAll(ctx context.Context, read tree.Fetch, wants []want) error {
-	pointers := make([]vault.Pointer, len(wants))
-	for i, w := range wants {
-		pointers[i] = w.Pointer
-	}
-	chunks, err := read(ctx, pointers)
-	for i, plain := range chunks {
-		wants[i].bytes = plain
-	}
-	return err
 }

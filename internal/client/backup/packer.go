@@ -37,6 +37,7 @@ type packer struct {
 	queries         querier
 	splitter        splitter
 	puts            sync.WaitGroup
+	hasPut          bool // guarded as sealed is
 	fragmentSealers chan struct{}
 }
 
@@ -85,7 +86,8 @@ func (p *packer) ask() {
 func (p *packer) finish() {
 	p.ask()
 	// Only one of the two gives out draft refs.
-	if rest := p.sealed.open; rest != nil && !p.run.save.holds() && p.run.last.take(rest.wants) {
+	// The last put waits for all the others. That would cost each part of an object a further trip to the other site.
+	if rest := p.sealed.open; rest != nil && !p.run.save.holds() && (p.run.Object == nil || !p.hasPut) && p.run.last.take(rest.wants) {
 		p.sealed.open = nil
 		p.free(rest)
 	}
@@ -124,6 +126,7 @@ func (p *packer) seal(lacking []want) {
 }
 
 func (p *packer) startPut(g *group) {
+	p.hasPut = true
 	p.puts.Go(func() {
 		p.put(g)
 		p.free(g)

@@ -24,6 +24,8 @@ const (
 	maxLanes                          = 16
 	// A smaller put than directBytes is not worth a further connection, and may share its pack.
 	directBytes = 1 << 20
+	// From ownPackBytes on, a put gets a pack of its own, which the tree's nodes had better share.
+	ownPackBytes = 512 << 10
 	// Puts go to putLanes nodes, about as many as can be under way. Among more cells than that, a backup moves on after putsPerWindow.
 	putLanes, putsPerWindow = 8, 128
 )
@@ -125,7 +127,9 @@ func (s *sender) sendNow(wants []want) {
 	}
 	if wants = slices.DeleteFunc(wants, want.isStored); len(wants) > 0 {
 		buffer, sealed := s.run.seal(wants)
-		s.put(sealed, wants)
+		if len(sealed) < ownPackBytes || s.run.save.holds() || !s.run.last.take(wants) {
+			s.put(sealed, wants)
+		}
 		s.run.release(buffer)
 	}
 }

@@ -28,7 +28,7 @@ const (
 )
 
 // stretches returns the bytes of some objects, end to end.
-func (b *Bucket) stretches(parts []*api.StoredObject) (all []func(context.Context, *chunk.Cutter) (*backup.Stretch, error)) {
+func (b *Bucket) stretches(parts []*api.StoredObject) (all []backup.StretchMaker) {
 	var carried chan []byte
 	for i, part := range parts {
 		j := &joiner{bucket: b, part: part, carryIn: carried}
