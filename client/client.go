@@ -15,7 +15,7 @@ import (
 	"github.com/lockvault/lockvault/internal/client/remote"
 	"github.com/lockvault/lockvault/internal/formats/chunk"
 	"github.com/lockvault/lockvault/internal/protocol/config"
-	"github.com/lockvault/lockvault/internal/protocol/pki"
+	"github.com/lockvault/lockvault/internal/protocol/keyring"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
@@ -71,7 +71,7 @@ func New(cfg *Config, options Options) (_ *Client, failure error) {
 	if options.Network == nil {
 		network.Network, behindProxy = systemNetwork(cfg.Map)
 	}
-	dialling := wire.PoolConfig{Network: network, Sessions: sessions, Identify: pki.Identify}
+	dialling := wire.PoolConfig{Network: network, Sessions: sessions, Identify: keyring.IdentifyNode(func() *site.Map { return c.cluster.Map() })}
 	dialling.Sparing = func() bool { return behindProxy || c.cluster.IsNarrow() }
 	if behindProxy {
 		dialling.Patience = wire.ProxyPatience

@@ -90,7 +90,8 @@ func (c *Client) renewIfDue(ctx context.Context, configPath string) (renewed boo
 	if err != nil {
 		return false, err
 	}
-	if c.cluster.CatchUp(ctx); !pki.RenewalDue(id, c.cluster.Map().GetCredentials().GetDate()) {
+	c.cluster.CatchUp(ctx)
+	if m := c.cluster.Map(); !pki.RenewalDue(id, m.GetCredentials().GetDate()) && !keyIsUnrecorded(id, m) {
 		return false, c.keepShape(configPath)
 	}
 	if configPath, err = filepath.EvalSymlinks(configPath); err != nil {
@@ -106,13 +107,20 @@ func (c *Client) renewIfDue(ctx context.Context, configPath string) (renewed boo
 	return err == nil, err
 }
 
-// keepShape writes the cluster's shape into the config, if that lists nodes which have been replaced or removed.
-// Only the cache would know their successors.
+// keyIsUnrecorded reports whether a certificate was renewed before the cluster recorded renewed keys, as it now
+// does. A rotation of the master secret would end it.
+func keyIsUnrecorded(id *vault.Identity, m *Shape) bool {
+	return m.Level() >= vault.LineLevel && id.Proofs == "" && id.Made > 0 && pki.WasRenewed(id.Made/1000, id.Expires)
+}
+
+// keepShape writes the cluster's shape into the config, if that lists nodes which have been replaced or removed, or
+// is from before a rotation of the master secret. Only the cache would know which nodes to trust.
 func (c *Client) keepShape(configPath string) error {
 	known := c.cluster.Map()
 	outdated := func(m *Shape) bool {
 		return bytes.Equal(m.ClusterId, known.ClusterId) && m.Version < known.Version &&
-			slices.ContainsFunc(m.Nodes, func(n *site.Node) bool { return known.Node(n.NodeID()) == nil })
+			(m.Generation().GetInForce() < known.Generation().GetInForce() ||
+				slices.ContainsFunc(m.Nodes, func(n *site.Node) bool { return known.Node(n.NodeID()) == nil }))
 	}
 	if !outdated(c.config.Map) {
 		return nil
@@ -127,7 +135,7 @@ func (c *Client) keepShape(configPath string) error {
 	}
 	kept.Map = known
 	if err := kept.Renew(configPath); err != nil {
-		return fmt.Errorf("it lists nodes that are gone: %w", err)
+		return fmt.Errorf("its list of nodes is out of date: %w", err)
 	}
 	return nil
 }

@@ -1,22 +1,64 @@
-# Changing the master secret: not built
+# Changing the master secret
 
 ## The problem
 
-Whoever has a copy of `secrets.json` can make any credential and read stolen disks, for ever. The goal was a command after which the old file opens no key and makes no credential.
-Reading the code showed that rewrapping the keys, which is the easy part, would not deliver that. A command that did only that would make people think a leak was dealt with, so nothing was built.
+Whoever had a copy of `secrets.json` could make any credential, pose as a node and read stolen disks, for ever ([Y2](bugs/Y2-master-secret-cannot-be-changed.md)).
+An earlier look found that wrapping the keys anew is the easy part, and alone would only make people think that a leak had been dealt with.
+The hard parts are that the file also holds the root key, that a forged certificate looks like a renewed one, and that a node cannot write its config.
 
-## What stands in the way
+## All that comes from the file
 
-| Obstacle | Why | What would do |
+| What | Changes | Why |
 | --- | --- | --- |
-| The file also holds the root key | It signs nodes' certificates, and a node can ask its twin for any backup's key. Nodes also accept a client's certificate that the root has signed. | List each node's public key in the map, or change the root in every client's config. Receipts must still be checked by the old root. |
-| A forged certificate looks like a renewed one | The registry has only the key that a credential was first issued for, and none for those from the secrets file. | Record the key at each renewal. Then accept the old issuer only for keys on record, until all have renewed. |
-| A node cannot write its config | The packaged unit gets a read-only copy. A node that was away, or has old or empty disks, must still learn the new secret. | Keep it in the map, sealed to each node's own key. |
-| A key that does not open counts as damaged | A node that starts on an old map would report good keys as damaged. | Give each wrapped key a generation, and answer "unavailable" for one that is not known yet. |
-| Much else derives from the secret | Cases, holds on sources and S3 keys are sealed with it. Series, names' hashes and the index are keyed by it. | Reseal the first three. Keep the others' sub-keys, like the dedup secret, and say that they stay. |
+| The root key | Stays, and a new one is added. A node needs its key in the map, or the newest root's signature inside its certificate. | Receipts, the trail's seals and archives name the first root, and clients that were away trust only that. |
+| The issuer's key | Stays, and is no longer enough. A certificate needs a keyed hash by the secret in force, or a place in the kept list. | The same. Clients of 0.7.0 go on unchanged. |
+| Enrolment tokens and recovery credentials | End when the secret comes into force | Their keys are on no record, and they are short-lived. |
+| S3 keys | End then too | A node's certificate or the disks gave their secrets. |
+| Keys of session tickets | Are spent then | They are random, but any node may ask for them, or plant some. A key's ID is now a keyed hash of it. |
+| Tickets of searches, and a review's progress | End then | A client brings them, so a forged one would skip an audit entry or a search. The client starts again. |
+| The wrapping key | New wraps use the new one then, and old ones are rewritten | |
+| The key of cases and of holds on sources | The same | |
+| Groups' secrets | With the wraps | They are random shards. A rewrite gives each member its own. |
+| Series' tags, filters' and names' hashes, IDs of a case's names | Stay | Records are found by them. |
+| The dedup secret and the index's names | Stay | Changing them would store everything again. |
+| Grants, and the signature of a parent's root in a backup's first answer | Stay | They are good only with a working credential, and name chunks whose keys the forger lacks. Uploads hold grants for days, and must not fail. |
+| Tickets of requests, the tiebreaker's turns and archives' keys | Are not derived from it | |
 
-`keys.Service.Rewrite` already wraps a key under fresh shards, so the rewrapping can use it. Parked and held-back backups need it too.
+## Choices
 
-## An order of work
+All of these were reasoned, and only the chosen ones were built.
 
-Record renewed keys first, a release ahead, since clients renew only twice a year. Then list the nodes' keys, then add the generations, and the command last.
+| Question | Chosen | Passed over |
+| --- | --- | --- |
+| How to trust nodes | Keep the authorities, and add a proof in the identity. A node's certificate is signed by every root since the first, so a caller that has missed rotations checks one signature. | A new root that the old one signs: old clients take chains of two at most, and every verifier of receipts would need a history. A root that only claims to be newer would let the thief claim the same. |
+| How nodes get the secret | Each seals it under its own private key, and the map keeps the result. It travels only inside TLS. | Sealing to public keys: that needs no node to answer, but their keys are on no record, and every client would get a map that a quantum computer opens. |
+| Which key a node is known by | That of its config | A fresh key in the state folder would also shut out whoever copied a config. But a node that lost that folder could then be told from the thief only by a new config. Making configs again before a rotation gives the same without the lock-out. |
+| Old certificates | A list of 8-byte keyed marks that every node keeps, in 256 records | "May only renew" fails running backups, read-only configs and old clients, and makes a whole fleet renew in one night. A look-up in cell 0 for each certificate makes every cell depend on it. The map would grow by half a megabyte for each client. |
+| What a thief has issued through the cluster | Each record notes the credential from the file at the top of its chain. Only the first administrator's and the caller's are trusted, and any that are named. | Ending all people's credentials leaves the thief's machines, and keeping all leaves his administrators. |
+| Old sub-keys | Kept for good, sealed under the new secret | Dropping them gains nothing, since the thief has them, and disks from before a rotation would be lost. |
+| A wrap's generation | Four more bytes inside `wrapped` | A field could be dropped by any code that copies a wrap field by field, which would lose a key. Trying every key cannot tell "not yet known" from "damaged". |
+| Old wraps | Rewritten under fresh shards, as a repair does | Sealing again under the same shards is cheaper, but logs, the twin's record and earlier wraps keep the old wrap. |
+| A new file that is lost | An older copy and a node's config give the secret for another rotation. Whoever has that config has the secret anyway. | Having the cluster hand its keys to an administrator with an old file would give that file a power again. |
+| Who finishes | The leader of cell 0 | A command that was killed would leave issuing stopped. |
+
+The secret is spread in one change to the map and used only after a second. A change that only a lost site has logged can be made void, and this way a void change has sealed nothing.
+
+## Cost
+
+A cluster that has never rotated reads nothing more: a leader looks at one number every two seconds. A session ticket is 36 bytes longer, or 52 with a proof. Issuing and renewing look up the caller's record.
+A node of this release does not take a session ticket of 0.7.0, nor the reverse, so during an upgrade some handshakes are full ones.
+After a rotation each client's call costs a keyed hash or two, the map has about 100 bytes more for each node, and each leader reads its catalog once a day for wraps that were filed late.
+
+## Wrong guesses
+
+- Having each node scrub its slots seemed to prove that the old shards were gone. A scrub compares nothing with the log while the file is whole, so there is a call of its own.
+- Spending ticket keys when the new secret is spread is too early. A node that has yet to hear of it still gives the thief the new ones.
+- Release 0.7.0 reads a file that has both secrets, and would write it back without the new one. Such a file now has a version that it refuses.
+- The first test injected its faults in the order of the steps. The steps do not keep one: a cell destroys shards before anyone asks, and the second site may get a step by its poll.
+
+## What is left
+
+- One who has acted as a node could have written any record. A rotation trusts the registry, and lists what goes on.
+- A thief who is inside can rotate first. Enrolled people go on, and `--from-node` takes the cluster back. It needs every node to answer, as any rotation does.
+- Cases' old sealed paths stay in log files until those are compacted, as a closed case's do.
+- The old root can still sign a receipt. Nodes that signed true ones may be gone, so no list can tell them apart.

@@ -11,7 +11,7 @@ import (
 // The build tag "client" makes the small program for machines that are only backed up. It links no server code.
 
 func (*app) serverCommands() []*cobra.Command {
-	return lacking("init", "credential", "dashboard", "node", "cell", "site", "tiebreaker", "demo", "dev", "bench")
+	return lacking("init", "credential", "dashboard", "node", "cell", "site", "tiebreaker", "secret", "demo", "dev", "bench")
 }
 
 func (*app) trialCommands() []*cobra.Command { return nil }

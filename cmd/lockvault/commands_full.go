@@ -8,7 +8,7 @@ import "github.com/spf13/cobra"
 func (a *app) serverCommands() []*cobra.Command {
 	return []*cobra.Command{
 		a.initCommand(), a.credentialCommand(), a.dashboardCommand(),
-		a.nodeCommand(), a.cellCommand(), a.siteCommand(), a.tiebreakerCommand(),
+		a.nodeCommand(), a.cellCommand(), a.siteCommand(), a.tiebreakerCommand(), a.secretCommand(),
 	}
 }
 

@@ -271,7 +271,9 @@ func (a *app) leastMade(ctx context.Context, secrets *config.Cluster, name strin
 		return 0
 	}
 	defer c.Close()
-	if made, err = c.LeastMade(ctx, name); err != nil {
+	if made, err = c.LeastMade(ctx, name); vault.KindOf(err) == vault.Denied {
+		a.note("the cluster refuses what these secrets make: if its master secret has been changed, use the newer file")
+	} else if err != nil {
 		a.note("the cluster does not answer, so this credential will be refused if the name %q has been revoked", name)
 	}
 	return made

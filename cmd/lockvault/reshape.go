@@ -3,7 +3,6 @@
 package main
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -142,10 +141,10 @@ func (r *reshaper) prepare(adds bool) (err error) {
 }
 
 func checkSecrets(secrets *config.Cluster, m *site.Map) error {
-	if secrets != nil && !bytes.Equal(secrets.Map.ClusterId, m.ClusterId) {
-		return vault.Errorf(vault.Invalid, "the secrets and the config are of different clusters")
+	if secrets == nil {
+		return nil
 	}
-	return nil
+	return secrets.CheckCurrent(m)
 }
 
 // addNodes puts the new nodes into the change.

@@ -75,6 +75,9 @@ func writeStatus(w io.Writer, status *client.Status) {
 	if status.Upgrade != "" {
 		human.Printf(w, "\n%s\n", human.Line(status.Upgrade))
 	}
+	if s := status.MasterSecret; s != nil && s.Complete { // until then it is a warning
+		human.Printf(w, "\nChange %d of the master secret is complete.\n", s.Generation)
+	}
 	if r := status.Rehearsal; r != nil {
 		human.Printf(w, "\nLast rehearsal, of %s from %s on %s. %s.\n", human.Name(r.Plan), human.Name(r.Site), human.Time(r.Finished), r.Verdict())
 	}

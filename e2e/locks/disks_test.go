@@ -14,7 +14,6 @@ import (
 
 	"github.com/lockvault/lockvault/e2e"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/node"
 	"github.com/lockvault/lockvault/internal/stores/keys"
 	"github.com/lockvault/lockvault/internal/tools/dev"
 )
@@ -35,7 +34,7 @@ type search struct {
 func newSearch(c *e2e.Cluster, id string) *search {
 	parsed, err := vault.ParseBackupID(id)
 	require.NoError(c.T, err)
-	return &search{parsed, c.Handle().Secrets.MasterSecret.Derive(node.KeyWrapping), map[uint64][]byte{}, map[string]bool{}}
+	return &search{parsed, c.Handle().Secrets.MasterSecret.Keys().Wrapping, map[uint64][]byte{}, map[string]bool{}}
 }
 
 // everyByte returns all the files of each node, by its name.

@@ -47,7 +47,7 @@ var whoMayCall = map[string]string{
 	"credential.issue": "a", "credential.revoke": "a", "credential.list": "ua", "credential.renew": "srcua", "credential.enrol": "i",
 	"credential.register": "srcua", "credential.least-made": "srcua",
 	"catalog.details": "sr", "catalog.stream": "sr", "rehearsal.record": "r",
-	"cluster.reshape": "a", "tiebreaker.set": "a", "hearsay.credentials": "a", "upgrade.finish": "a", "cleanup.gc": "ca", "check.cell": "rua", "status.cluster": "rcua", "settings.map": "srcua",
+	"cluster.reshape": "a", "tiebreaker.set": "a", "hearsay.credentials": "a", "upgrade.finish": "a", "secret.plan": "a", "secret.rotate": "a", "secret.follow": "a", "cleanup.gc": "ca", "check.cell": "rua", "status.cluster": "rcua", "settings.map": "srcua",
 	"settings.current": "srcua",
 	"peers.doubt":      "srcua",
 

@@ -3,6 +3,7 @@
 package operate
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -38,4 +39,22 @@ func TestAnAdministratorLeaves(t *testing.T) {
 	require.Len(t, keys, 1)
 	require.Equal(t, "bo", keys[0].IssuedBy)
 	require.Contains(t, ana.Fails(8, "list"), "revoked")
+
+	secrets, err := os.ReadFile(filepath.Join(c.Dir, "dev-cluster.json"))
+	require.NoError(t, err)
+	for _, name := range []string{"secrets.json", "copied.json"} {
+		e2e.WriteFile(t, filepath.Join(work, name), secrets)
+	}
+	bo, alias := e2e.NewUser(t, filepath.Join(work, "bo.json")), e2e.NewUser(t, filepath.Join(work, "alias.json"))
+	bo.OK("credential", "issue", "alias", "--role", "restore", "--secrets", filepath.Join(work, "copied.json"), "--out", alias.Config)
+	alias.OK("list")
+	output = bo.Shell("cd " + work + "\n" + e2e.Recipe(t, "runbook.md", "secret rotate"))
+	require.Regexp(t, `alias +\w+ +restore +ends`, output)
+	require.Regexp(t, `databases-2 +S3 key +ends`, output)
+	require.Contains(t, alias.Fails(8, "list"), "ended with the master secret")
+	require.Contains(t, bo.Fails(2, "secret", "rotate", "--secrets", filepath.Join(work, "copied.json")), "out of date")
+	require.Contains(t, bo.Shell("lockvault status"), "Change 1 of the master secret is complete")
+	bo.JSON(&keys, "s3-key", "list")
+	require.Len(t, keys, 1)
+	require.Equal(t, "databases-3", keys[0].Name)
 }

@@ -33,6 +33,7 @@ import (
 	"github.com/lockvault/lockvault/internal/node/rebuild"
 	"github.com/lockvault/lockvault/internal/node/refile"
 	"github.com/lockvault/lockvault/internal/node/reshape"
+	"github.com/lockvault/lockvault/internal/node/rotation"
 	"github.com/lockvault/lockvault/internal/node/shortage"
 	"github.com/lockvault/lockvault/internal/node/status"
 	"github.com/lockvault/lockvault/internal/node/upgrade"
@@ -49,15 +50,6 @@ import (
 	"github.com/lockvault/lockvault/internal/stores/retention"
 	"github.com/lockvault/lockvault/internal/stores/settings"
 	"github.com/lockvault/lockvault/internal/stores/twin"
-)
-
-// What the master secret's sub-keys are for. Stored data depends on these names.
-const (
-	KeyWrapping  = "key wrapping"
-	grantSigning = "grants"
-	casePaths    = "case paths"
-	indexNames   = "index names"
-	s3Keys       = "s3 keys"
 )
 
 const settingsDir = "settings"
@@ -272,7 +264,7 @@ func (n *node) openRebuild() error {
 
 func (n *node) openStorage() (err error) {
 	if n.index, err = index.New(index.Config{
-		Peers: n.gated, Server: n.server, Log: n.cell, FS: n.host.FS, Dir: n.dir("index"), Standby: true, Disguise: index.NewDisguise(n.config.Derive(indexNames)),
+		Peers: n.gated, Server: n.server, Log: n.cell, FS: n.host.FS, Dir: n.dir("index"), Standby: true, Disguise: index.NewDisguise(n.config.Lasting().Index),
 		Clock: &n.clock, Logger: n.logger, Clients: n.clients, Stop: n.abandon, Level: n.level.Reached, Turn: n.host.IndexTurn,
 	}); err != nil {
 		return err
@@ -299,7 +291,7 @@ func (n *node) openStorage() (err error) {
 	n.index.SetTables(n.packs.Table)
 	if n.keys, err = keys.New(keys.Config{
 		Peers: n.gated, Server: n.server, Log: n.cell, FS: n.host.FS, Dir: n.keyDir(), Logger: n.logger,
-		Master: n.config.Derive(KeyWrapping), Mark: n.mark, Clients: n.clients, Stop: n.abandon,
+		Master: n.config.Lasting().Wrapping, Keyring: n.ring, Mark: n.mark, Clients: n.clients, Stop: n.abandon,
 		Compared: n.rebuild.Compared, Whole: n.rebuild.Whole,
 	}); err != nil {
 		return err
@@ -386,11 +378,11 @@ func (n *node) openEnrolment() error {
 	}
 	n.enrol, err = enrol.New(enrol.Config{
 		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Clock: &n.clock, Logger: n.logger,
-		Issuer: issuer, DedupSecret: n.config.DedupSecret, UpdateMap: n.settings.Update, Audit: n.twin.AuditRepeatable, Trail: n.twin,
+		Issuer: issuer, Keyring: n.ring, Fresh: n.settings.Fresh, DedupSecret: n.config.DedupSecret, UpdateMap: n.settings.Update, Audit: n.twin.AuditRepeatable, Trail: n.twin,
 		Records: n.records, Revocations: n.revocations(), Spread: n.settings.Spread, Life: n.cell.Life, Tick: n.twin.Tick,
 		Guard: n.guard, HasBackups: n.twin.HasBackups, TwinAway: n.twin.TwinAway, Mark: n.twin.MarkProtections,
 		ParkedBy: parking.Finder{Peers: n.gated}.ParkedBy, AdmitAgain: n.twin.AdmitAgain,
-		RevokeS3Keys: buckets.Issuers{Log: n.cell, Secret: n.config.Derive(s3Keys)}.RevokeKeys,
+		RevokeS3Keys: buckets.Issuers{Log: n.cell, Keyring: n.ring}.RevokeKeys,
 	})
 	if err == nil {
 		n.server.Screen(n.enrol.Admit)
@@ -427,7 +419,7 @@ func (n *node) openGateway() error {
 	}))
 	buckets.Register(buckets.Config{
 		Server: twinChecked{n}, Store: n.records, Peers: n.gated, Log: n.cell, Date: n.twin.OwnDate, CheckLock: n.twin.CheckLockOf,
-		Secret: n.config.Derive(s3Keys), Guard: n.guard, Compared: n.rebuild.Compared,
+		Keyring: n.ring, Guard: n.guard, Compared: n.rebuild.Compared,
 	})
 	door, err := gateway.New(gateway.Config{
 		Objects: n.objects,
@@ -438,7 +430,7 @@ func (n *node) openGateway() error {
 		}),
 		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Logger: n.logger,
 		Twin: n.twin, Keys: n.keys, Packs: n.packs, Claims: claims, Quotas: quotas, Index: n.index, MapVersion: n.settings.ClientsNeed,
-		DedupSecret: n.config.DedupSecret, GrantSecret: n.config.Derive(grantSigning), Clock: &n.clock, Cleanup: n.cleaner,
+		DedupSecret: n.config.DedupSecret, GrantSecret: n.config.Lasting().Grants, Clock: &n.clock, Cleanup: n.cleaner,
 		ClaimsAlone: claims.Alone(), MarkAlone: n.rebuild.MarkAlone,
 		AsClient: n.asClient, CutOff: n.missesMostVoters,
 	})
@@ -452,13 +444,17 @@ func (n *node) openGateway() error {
 		ReopenCases: cases.ParkedReopener(n.gated, n.cell), ClashesInOtherCells: door.Committer.ClashesInOtherCells,
 	})
 	n.reporters = append(n.reporters, parked.Report)
-	logHolds := cases.Register(cases.Config{
+	logHolds, reseal := cases.Register(cases.Config{
 		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Logger: n.logger, Twin: n.twin, UpdateMap: n.settings.Update, Opener: door, Local: n.server.Local,
 		MergeMaps:   n.settings.MergeWithCells,
-		DedupSecret: n.config.DedupSecret, PathSecret: n.config.Derive(casePaths), Credential: n.config.Credential, ReleaseLeftovers: n.cleaner.ReleaseLeftovers,
+		DedupSecret: n.config.DedupSecret, Keyring: n.ring, Credential: n.config.Credential, ReleaseLeftovers: n.cleaner.ReleaseLeftovers,
 		Compared: n.rebuild.Compared, Covers: n.objects.Covers, KeptBy: n.objects.KeptBy, Guard: n.guard,
 	})
 	n.rebuild.UseHolds(logHolds)
+	rotation.Register(rotation.Config{
+		Peers: n.gated, Server: n.server, Clients: twinChecked{n}, Log: n.rebuild.Opened(), Logger: n.logger, Keyring: n.ring, Credential: n.config.Credential,
+		Guard: n.guard, Settings: n.settings, Records: n.records, Credentials: n.enrol, Keys: n.keys, Reseal: reseal,
+	})
 	details.Register(details.Config{
 		Server: twinChecked{n}, Log: n.cell, Keys: n.keys, Names: door.Names, Lister: n.twin.Lister, MapVersion: func() uint64 { return n.peers.Map().Version },
 	})

@@ -3,11 +3,13 @@ package node
 import (
 	"context"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/node/rebuild"
+	"github.com/lockvault/lockvault/internal/protocol/keyring"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 )
 
@@ -23,7 +25,32 @@ type roll struct {
 	listed      map[vault.NodeID]*site.Node
 	next        vault.NodeID // this ID and later ones are from newer maps
 	retiresSelf bool
+
+	ring *keyring.Ring
+	// ownRefusal is why the map's generation of the master secret shuts this node out.
+	ownRefusal error
+	signed     sync.Map // the identities whose proofs have been checked
 }
+
+// checkKey refuses a node whose config is from a master secret that has been replaced (R32).
+func (r *roll) checkKey(id *vault.Identity) error {
+	if r.ring.Generation == nil || !id.Has(vault.RoleNode) || id.Key == "" {
+		return nil
+	}
+	if listed := r.ring.Generation.Admission(id.Node); listed != nil && string(listed.Key) == id.Key {
+		return nil
+	}
+	if _, known := r.signed.Load(*id); known {
+		return nil
+	}
+	err := keyring.CheckNode(r.ring.Generation, id)
+	if err == nil {
+		r.signed.Store(*id, true)
+	}
+	return err
+}
+
+func (n *node) ring() *keyring.Ring { return n.roll.Load().ring }
 
 func (r *roll) retires(id *vault.Identity) bool {
 	return id.Has(vault.RoleNode) && (id.Incarnation < r.siteMap.Sites[id.Site].Incarnation || r.hasDropped(id.Node))
@@ -42,7 +69,10 @@ func (n *node) takeRoll(m *site.Map) {
 	for _, listed := range m.Nodes {
 		r.listed[listed.NodeID()] = listed
 	}
-	r.retiresSelf = r.retires(n.identity)
+	r.retiresSelf, r.ring = r.retires(n.identity), n.config.Ring(m)
+	if r.ownRefusal = r.checkKey(n.identity); r.ownRefusal == nil && !r.ring.Whole() {
+		r.ownRefusal = vault.Errorf(vault.Unavailable, "%s lacks the cluster's master secret: make its config again with lockvault node config", n.identity.Name)
+	}
 	if n.roll.Store(r); r.retiresSelf {
 		n.retiring.Do(func() { close(n.retired) })
 	}

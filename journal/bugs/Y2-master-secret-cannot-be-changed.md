@@ -1,13 +1,13 @@
-# Y2: Whoever has copied the secrets file keeps their access for ever
+# Y2: Whoever had copied the secrets file kept their access for ever
 
-Open.
+Fixed in 0.8.0.
 
 **Found by** a developer (a model). The manual had it among the limits that have no fix.
 
-**How it shows.** A copy of `secrets.json` makes any credential, with no approval. Revoking one name does not help, since the thief makes another.
+**How it showed.** A copy of `secrets.json` made any credential, with no approval. Revoking one name did not help, since the thief made another.
 
-**Cause.** Neither the root key nor the master secret can be changed.
+**Cause.** Neither the root key nor the master secret could be changed.
 
-**What was tried.** A [design](../master-secret.md) exists. It takes two releases, and a part of it alone would only make people think that a leak had been dealt with.
+**Fix.** `secret rotate`, whose [design](../master-secret.md) says what changes and what stays.
 
-**Test.** `TestKnownBug_Y2_ACopyOfTheSecretsOutlastsEveryRevocation`.
+**Tests.** `internal/node/tests/rotation`, and `TestAnAdministratorLeaves`.

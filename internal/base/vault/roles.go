@@ -46,6 +46,12 @@ type Identity struct {
 	Node        NodeID // with RoleNode
 	Site        Site   // with RoleNode or Recovery
 	Incarnation uint32
+
+	// Key is the public key of a client's certificate, or of a node's config. It is empty only in an identity that a node has put together.
+	Key string
+	// Generation is the newest master secret that vouches for the certificate, and Proofs shows that (R32).
+	Generation uint32
+	Proofs     string
 }
 
 // Has reports whether the caller holds any of the roles.

@@ -53,12 +53,17 @@ const (
 	JobInput Kind = 140
 	// Archive has an archive's name as its key, and an api.Archive as its value. It is never removed.
 	Archive Kind = 160
+	// KeptCredentials has a generation (4, big-endian) and a part (1) as its key. Its value is the byte 1, and in order
+	// the marks (8, big-endian) of the older certificates that the generation accepts.
+	KeptCredentials Kind = 170
 	// Officer has a name that has had the compliance role as its key, and the byte 1 as its value. It is never removed.
 	Officer Kind = 60
 )
 
 // OnNodes reports whether every node keeps a copy of a kind, to judge clients by (R20). Cell 0 alone keeps the others.
-func (k Kind) OnNodes() bool { return k == Quota || k == Revocation || k == Suspension || k == Officer }
+func (k Kind) OnNodes() bool {
+	return k == Quota || k == Revocation || k == Suspension || k == Officer || k == KeptCredentials
+}
 
 // Addable reports whether one site alone may add to a kind (R26).
 func (k Kind) Addable() bool { return k.OnNodes() || k == FlaggedAlone || k == RunRequest }

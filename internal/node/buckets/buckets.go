@@ -17,6 +17,7 @@ import (
 	"github.com/lockvault/lockvault/internal/log/requests"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/keyring"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 	"github.com/lockvault/lockvault/internal/stores/recordstore"
@@ -39,8 +40,8 @@ type Config struct {
 	CheckLock func(*vault.Identity, *api.Span) error
 	// Compared reports whether the cell has caught up with its twin.
 	Compared func() bool
-	// Secret seals the S3 keys.
-	Secret vault.BackupKey
+	// Keyring seals the S3 keys. Only those under the master secret in force count (R32).
+	Keyring keyring.Source
 }
 
 type service struct{ Config }

@@ -6,13 +6,13 @@ import (
 	"regexp"
 	"slices"
 
-	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/record"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/records"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/human"
+	"github.com/lockvault/lockvault/internal/protocol/keyring"
 )
 
 // Whoever issues an S3 key sees its secret, and needs no credential to use it. So a key ends with its issuer's credential.
@@ -24,16 +24,15 @@ const issuedKeyPattern = `^"(?:[^"\\]|\\.)*", as ([A-Za-z0-9]+), `
 
 // Issuers finds keys by who issued them.
 type Issuers struct {
-	Log rsm.Log
-	// Secret is that of Config.
-	Secret vault.BackupKey
+	Log     rsm.Log
+	Keyring keyring.Source
 }
 
 // RevokeKeys removes the keys that were issued under a name or by a serial, and returns their names and the audit entries.
 func (i Issuers) RevokeKeys(tx *records.Tx, by, nameOrSerial string) (names []string, events []*catalog.Event) {
 	var all []*api.S3Key
 	for r := range tx.List(record.S3Key) {
-		if key := openKey(&i.Secret, r); key != nil {
+		if key := openKey(i.Keyring().Current(), r); key != nil {
 			all = append(all, key)
 		}
 	}

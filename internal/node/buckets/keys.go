@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"regexp"
+	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/record"
@@ -12,6 +13,8 @@ import (
 	"github.com/lockvault/lockvault/internal/log/requests"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/human"
+	"github.com/lockvault/lockvault/internal/protocol/keyring"
 	"github.com/lockvault/lockvault/internal/stores/keys"
 )
 
@@ -23,15 +26,15 @@ const (
 // matches compiles its pattern each time: these calls are rare, and the program's start is not.
 func matches(pattern, text string) bool { return regexp.MustCompile(pattern).MatchString(text) }
 
-func (s *service) keyIn(r *record.Record) *api.S3Key { return openKey(&s.Secret, r) }
+func (s *service) keyIn(r *record.Record) *api.S3Key { return openKey(s.Keyring().Current(), r) }
 
 // openKey returns nil unless the record holds a key. One that any history has revoked stays revoked.
-func openKey(secret *vault.BackupKey, r *record.Record) *api.S3Key {
+func openKey(under *keyring.Keys, r *record.Record) *api.S3Key {
 	values, key := r.Values(), new(api.S3Key)
 	if len(values) != 1 {
 		return nil
 	}
-	plain, err := keys.Unseal(secret, vault.BackupID{}, values[0])
+	plain, err := keys.Unseal((*vault.BackupKey)(&under.S3), vault.BackupID{}, values[0])
 	if err != nil || key.UnmarshalVT(plain) != nil {
 		return nil
 	}
@@ -74,6 +77,10 @@ func (s *service) issue(ctx context.Context, from *vault.Identity, request *requ
 	if err := checkKey(asked); err != nil {
 		return err
 	}
+	ring := s.Keyring() // from before the change judges its caller again
+	if ring.Generation.Changing() {
+		return vault.Errorf(vault.Unavailable, "the master secret is being changed, and no S3 key is issued until the new one is in force")
+	}
 	if err := s.checkRoom(ctx, record.S3Key, "S3 keys"); err != nil {
 		return err
 	}
@@ -92,7 +99,7 @@ func (s *service) issue(ctx context.Context, from *vault.Identity, request *requ
 		if err := s.guardKey(ctx, from, request, tx, key); err != nil {
 			return err
 		}
-		tx.Put(record.S3Key, []byte(key.AccessKey), keys.Seal(&s.Secret, vault.BackupID{}, plain))
+		tx.Put(record.S3Key, []byte(key.AccessKey), keys.Seal((*vault.BackupKey)(&ring.Current().S3), vault.BackupID{}, plain))
 		detail := fmt.Sprintf("%q, as %s, for the buckets %q", key.Name, key.AccessKey, key.Buckets)
 		request.Events = []*catalog.Event{{Action: issueAction, By: from.Name, Detail: detail}}
 		return nil
@@ -143,4 +150,30 @@ func (s *service) listKeys(ctx context.Context, _ *vault.Identity, _ *api.Empty)
 		return nil
 	})
 	return reply, vault.NoEffect(err)
+}
+
+// KeyNames returns the names of the keys that work, in order.
+func KeyNames(state rsm.Reader, ring *keyring.Ring) (names []string) {
+	for r := range records.List(state, record.S3Key, nil) {
+		if key := openKey(ring.Current(), r); key != nil {
+			names = append(names, key.Name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+// DropEnded removes the keys that have ended with an earlier master secret, and returns the audit entries.
+func DropEnded(tx *records.Tx, ring *keyring.Ring, by string) []*catalog.Event {
+	count := 0
+	for r := range tx.List(record.S3Key) {
+		if slices.ContainsFunc(ring.All[:ring.InForce()], func(old keyring.Keys) bool { return openKey(&old, r) != nil }) {
+			tx.Put(record.S3Key, r.Key, nil)
+			count++
+		}
+	}
+	if count == 0 {
+		return nil
+	}
+	return []*catalog.Event{{Action: revokeAction, By: by, Detail: human.Count(count, "key") + " that had ended with the old master secret"}}
 }

@@ -38,7 +38,9 @@ type Command struct {
 	// Only at the first site: the case has only a reference, and gains this opening.
 	Opening *api.Opening `protobuf:"bytes,230,opt,name=opening,proto3" json:"opening,omitempty"`
 	// In any cell, in place of a case.
-	Cutoff        *Cutoff `protobuf:"bytes,420,opt,name=cutoff,proto3" json:"cutoff,omitempty"`
+	Cutoff *Cutoff `protobuf:"bytes,420,opt,name=cutoff,proto3" json:"cutoff,omitempty"`
+	// Level 4, in place of a case.
+	Reseal        *Reseal `protobuf:"bytes,3600,opt,name=reseal,proto3" json:"reseal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -122,6 +124,76 @@ func (x *Command) GetCutoff() *Cutoff {
 	return nil
 }
 
+func (x *Command) GetReseal() *Reseal {
+	if x != nil {
+		return x.Reseal
+	}
+	return nil
+}
+
+// Reseal replaces something sealed of a case by the same under a later master secret, at one site.
+type Reseal struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Reference string                 `protobuf:"bytes,1,opt,name=reference,proto3" json:"reference,omitempty"`
+	// The SHA-256 of what it replaces.
+	Was []byte `protobuf:"bytes,2,opt,name=was,proto3" json:"was,omitempty"`
+	// Without an ID, it is an opening's paths.
+	Part          *api.SealedNames `protobuf:"bytes,3,opt,name=part,proto3" json:"part,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reseal) Reset() {
+	*x = Reseal{}
+	mi := &file_internal_node_cases_cases_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reseal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reseal) ProtoMessage() {}
+
+func (x *Reseal) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_node_cases_cases_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reseal.ProtoReflect.Descriptor instead.
+func (*Reseal) Descriptor() ([]byte, []int) {
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Reseal) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
+}
+
+func (x *Reseal) GetWas() []byte {
+	if x != nil {
+		return x.Was
+	}
+	return nil
+}
+
+func (x *Reseal) GetPart() *api.SealedNames {
+	if x != nil {
+		return x.Part
+	}
+	return nil
+}
+
 // Cutoff is one cell's own note that a closing began to search it.
 type Cutoff struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -139,7 +211,7 @@ type Cutoff struct {
 
 func (x *Cutoff) Reset() {
 	*x = Cutoff{}
-	mi := &file_internal_node_cases_cases_proto_msgTypes[1]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -151,7 +223,7 @@ func (x *Cutoff) String() string {
 func (*Cutoff) ProtoMessage() {}
 
 func (x *Cutoff) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cases_cases_proto_msgTypes[1]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -164,7 +236,7 @@ func (x *Cutoff) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cutoff.ProtoReflect.Descriptor instead.
 func (*Cutoff) Descriptor() ([]byte, []int) {
-	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{1}
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Cutoff) GetReference() string {
@@ -215,7 +287,7 @@ type Closing struct {
 
 func (x *Closing) Reset() {
 	*x = Closing{}
-	mi := &file_internal_node_cases_cases_proto_msgTypes[2]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -227,7 +299,7 @@ func (x *Closing) String() string {
 func (*Closing) ProtoMessage() {}
 
 func (x *Closing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cases_cases_proto_msgTypes[2]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -240,7 +312,7 @@ func (x *Closing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closing.ProtoReflect.Descriptor instead.
 func (*Closing) Descriptor() ([]byte, []int) {
-	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{2}
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Closing) GetCutoff() *Cutoff {
@@ -266,7 +338,7 @@ type ClosingsRequest struct {
 
 func (x *ClosingsRequest) Reset() {
 	*x = ClosingsRequest{}
-	mi := &file_internal_node_cases_cases_proto_msgTypes[3]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -278,7 +350,7 @@ func (x *ClosingsRequest) String() string {
 func (*ClosingsRequest) ProtoMessage() {}
 
 func (x *ClosingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cases_cases_proto_msgTypes[3]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -291,7 +363,7 @@ func (x *ClosingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClosingsRequest.ProtoReflect.Descriptor instead.
 func (*ClosingsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{3}
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ClosingsRequest) GetAfter() string {
@@ -311,7 +383,7 @@ type ClosingsReply struct {
 
 func (x *ClosingsReply) Reset() {
 	*x = ClosingsReply{}
-	mi := &file_internal_node_cases_cases_proto_msgTypes[4]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -323,7 +395,7 @@ func (x *ClosingsReply) String() string {
 func (*ClosingsReply) ProtoMessage() {}
 
 func (x *ClosingsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cases_cases_proto_msgTypes[4]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -336,7 +408,7 @@ func (x *ClosingsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClosingsReply.ProtoReflect.Descriptor instead.
 func (*ClosingsReply) Descriptor() ([]byte, []int) {
-	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{4}
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ClosingsReply) GetClosings() []*Closing {
@@ -364,7 +436,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_internal_node_cases_cases_proto_msgTypes[5]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -376,7 +448,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cases_cases_proto_msgTypes[5]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -389,7 +461,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{5}
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *VouchRequest) GetClosing() *Closing {
@@ -418,7 +490,7 @@ type VouchReply struct {
 
 func (x *VouchReply) Reset() {
 	*x = VouchReply{}
-	mi := &file_internal_node_cases_cases_proto_msgTypes[6]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -430,7 +502,7 @@ func (x *VouchReply) String() string {
 func (*VouchReply) ProtoMessage() {}
 
 func (x *VouchReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cases_cases_proto_msgTypes[6]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -443,7 +515,7 @@ func (x *VouchReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchReply.ProtoReflect.Descriptor instead.
 func (*VouchReply) Descriptor() ([]byte, []int) {
-	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{6}
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *VouchReply) GetUnsearched() []byte {
@@ -477,7 +549,7 @@ type ReopenRequest struct {
 
 func (x *ReopenRequest) Reset() {
 	*x = ReopenRequest{}
-	mi := &file_internal_node_cases_cases_proto_msgTypes[7]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -489,7 +561,7 @@ func (x *ReopenRequest) String() string {
 func (*ReopenRequest) ProtoMessage() {}
 
 func (x *ReopenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cases_cases_proto_msgTypes[7]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -502,7 +574,7 @@ func (x *ReopenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReopenRequest.ProtoReflect.Descriptor instead.
 func (*ReopenRequest) Descriptor() ([]byte, []int) {
-	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{7}
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReopenRequest) GetBackup() []byte {
@@ -572,7 +644,7 @@ type Review struct {
 
 func (x *Review) Reset() {
 	*x = Review{}
-	mi := &file_internal_node_cases_cases_proto_msgTypes[8]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -584,7 +656,7 @@ func (x *Review) String() string {
 func (*Review) ProtoMessage() {}
 
 func (x *Review) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cases_cases_proto_msgTypes[8]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -597,7 +669,7 @@ func (x *Review) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Review.ProtoReflect.Descriptor instead.
 func (*Review) Descriptor() ([]byte, []int) {
-	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{8}
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Review) GetNonce() uint64 {
@@ -698,7 +770,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_internal_node_cases_cases_proto_msgTypes[9]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +782,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cases_cases_proto_msgTypes[9]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +795,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{9}
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Share) GetSite() uint32 {
@@ -830,7 +902,7 @@ type ShareRequest struct {
 
 func (x *ShareRequest) Reset() {
 	*x = ShareRequest{}
-	mi := &file_internal_node_cases_cases_proto_msgTypes[10]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -842,7 +914,7 @@ func (x *ShareRequest) String() string {
 func (*ShareRequest) ProtoMessage() {}
 
 func (x *ShareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cases_cases_proto_msgTypes[10]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -855,7 +927,7 @@ func (x *ShareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareRequest.ProtoReflect.Descriptor instead.
 func (*ShareRequest) Descriptor() ([]byte, []int) {
-	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{10}
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ShareRequest) GetSearch() *api.SearchRequest {
@@ -898,7 +970,7 @@ type PrintsRequest struct {
 
 func (x *PrintsRequest) Reset() {
 	*x = PrintsRequest{}
-	mi := &file_internal_node_cases_cases_proto_msgTypes[11]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +982,7 @@ func (x *PrintsRequest) String() string {
 func (*PrintsRequest) ProtoMessage() {}
 
 func (x *PrintsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cases_cases_proto_msgTypes[11]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,7 +995,7 @@ func (x *PrintsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrintsRequest.ProtoReflect.Descriptor instead.
 func (*PrintsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{11}
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PrintsRequest) GetBackup() []byte {
@@ -958,7 +1030,7 @@ type PrintsReply struct {
 
 func (x *PrintsReply) Reset() {
 	*x = PrintsReply{}
-	mi := &file_internal_node_cases_cases_proto_msgTypes[12]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -970,7 +1042,7 @@ func (x *PrintsReply) String() string {
 func (*PrintsReply) ProtoMessage() {}
 
 func (x *PrintsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cases_cases_proto_msgTypes[12]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -983,7 +1055,7 @@ func (x *PrintsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrintsReply.ProtoReflect.Descriptor instead.
 func (*PrintsReply) Descriptor() ([]byte, []int) {
-	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{12}
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PrintsReply) GetPrints() []*api.Link {
@@ -1011,7 +1083,7 @@ type PrintsPosition struct {
 
 func (x *PrintsPosition) Reset() {
 	*x = PrintsPosition{}
-	mi := &file_internal_node_cases_cases_proto_msgTypes[13]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +1095,7 @@ func (x *PrintsPosition) String() string {
 func (*PrintsPosition) ProtoMessage() {}
 
 func (x *PrintsPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cases_cases_proto_msgTypes[13]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,7 +1108,7 @@ func (x *PrintsPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrintsPosition.ProtoReflect.Descriptor instead.
 func (*PrintsPosition) Descriptor() ([]byte, []int) {
-	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{13}
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PrintsPosition) GetPlace() []byte {
@@ -1064,7 +1136,7 @@ type NamesRequest struct {
 
 func (x *NamesRequest) Reset() {
 	*x = NamesRequest{}
-	mi := &file_internal_node_cases_cases_proto_msgTypes[14]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1076,7 +1148,7 @@ func (x *NamesRequest) String() string {
 func (*NamesRequest) ProtoMessage() {}
 
 func (x *NamesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cases_cases_proto_msgTypes[14]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1089,7 +1161,7 @@ func (x *NamesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamesRequest.ProtoReflect.Descriptor instead.
 func (*NamesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{14}
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *NamesRequest) GetBackup() []byte {
@@ -1118,7 +1190,7 @@ type HoldList struct {
 
 func (x *HoldList) Reset() {
 	*x = HoldList{}
-	mi := &file_internal_node_cases_cases_proto_msgTypes[15]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1202,7 @@ func (x *HoldList) String() string {
 func (*HoldList) ProtoMessage() {}
 
 func (x *HoldList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cases_cases_proto_msgTypes[15]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1215,7 @@ func (x *HoldList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldList.ProtoReflect.Descriptor instead.
 func (*HoldList) Descriptor() ([]byte, []int) {
-	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{15}
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *HoldList) GetHolds() []*api.Hold {
@@ -1172,7 +1244,7 @@ type SealedHolds struct {
 
 func (x *SealedHolds) Reset() {
 	*x = SealedHolds{}
-	mi := &file_internal_node_cases_cases_proto_msgTypes[16]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1184,7 +1256,7 @@ func (x *SealedHolds) String() string {
 func (*SealedHolds) ProtoMessage() {}
 
 func (x *SealedHolds) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cases_cases_proto_msgTypes[16]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1197,7 +1269,7 @@ func (x *SealedHolds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedHolds.ProtoReflect.Descriptor instead.
 func (*SealedHolds) Descriptor() ([]byte, []int) {
-	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{16}
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SealedHolds) GetRevision() uint64 {
@@ -1233,7 +1305,7 @@ type SearchTicket struct {
 
 func (x *SearchTicket) Reset() {
 	*x = SearchTicket{}
-	mi := &file_internal_node_cases_cases_proto_msgTypes[17]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1245,7 +1317,7 @@ func (x *SearchTicket) String() string {
 func (*SearchTicket) ProtoMessage() {}
 
 func (x *SearchTicket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cases_cases_proto_msgTypes[17]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1258,7 +1330,7 @@ func (x *SearchTicket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchTicket.ProtoReflect.Descriptor instead.
 func (*SearchTicket) Descriptor() ([]byte, []int) {
-	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{17}
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SearchTicket) GetSearch() []byte {
@@ -1288,7 +1360,7 @@ type StandingRequest struct {
 
 func (x *StandingRequest) Reset() {
 	*x = StandingRequest{}
-	mi := &file_internal_node_cases_cases_proto_msgTypes[18]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +1372,7 @@ func (x *StandingRequest) String() string {
 func (*StandingRequest) ProtoMessage() {}
 
 func (x *StandingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cases_cases_proto_msgTypes[18]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,7 +1385,7 @@ func (x *StandingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandingRequest.ProtoReflect.Descriptor instead.
 func (*StandingRequest) Descriptor() ([]byte, []int) {
-	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{18}
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StandingRequest) GetWhole() bool {
@@ -1347,7 +1419,7 @@ type Erasures struct {
 
 func (x *Erasures) Reset() {
 	*x = Erasures{}
-	mi := &file_internal_node_cases_cases_proto_msgTypes[19]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1359,7 +1431,7 @@ func (x *Erasures) String() string {
 func (*Erasures) ProtoMessage() {}
 
 func (x *Erasures) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cases_cases_proto_msgTypes[19]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1372,7 +1444,7 @@ func (x *Erasures) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasures.ProtoReflect.Descriptor instead.
 func (*Erasures) Descriptor() ([]byte, []int) {
-	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{19}
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Erasures) GetErasures() []*Erasures_Erasure {
@@ -1400,7 +1472,7 @@ type Erasures_Erasure struct {
 
 func (x *Erasures_Erasure) Reset() {
 	*x = Erasures_Erasure{}
-	mi := &file_internal_node_cases_cases_proto_msgTypes[20]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1412,7 +1484,7 @@ func (x *Erasures_Erasure) String() string {
 func (*Erasures_Erasure) ProtoMessage() {}
 
 func (x *Erasures_Erasure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cases_cases_proto_msgTypes[20]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1425,7 +1497,7 @@ func (x *Erasures_Erasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasures_Erasure.ProtoReflect.Descriptor instead.
 func (*Erasures_Erasure) Descriptor() ([]byte, []int) {
-	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{19, 0}
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{20, 0}
 }
 
 func (x *Erasures_Erasure) GetBackup() []byte {
@@ -1480,7 +1552,7 @@ type Erasures_Runs struct {
 
 func (x *Erasures_Runs) Reset() {
 	*x = Erasures_Runs{}
-	mi := &file_internal_node_cases_cases_proto_msgTypes[21]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1492,7 +1564,7 @@ func (x *Erasures_Runs) String() string {
 func (*Erasures_Runs) ProtoMessage() {}
 
 func (x *Erasures_Runs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_cases_cases_proto_msgTypes[21]
+	mi := &file_internal_node_cases_cases_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1505,7 +1577,7 @@ func (x *Erasures_Runs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasures_Runs.ProtoReflect.Descriptor instead.
 func (*Erasures_Runs) Descriptor() ([]byte, []int) {
-	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{19, 1}
+	return file_internal_node_cases_cases_proto_rawDescGZIP(), []int{20, 1}
 }
 
 func (x *Erasures_Runs) GetCounts() []uint64 {
@@ -1519,7 +1591,7 @@ var File_internal_node_cases_cases_proto protoreflect.FileDescriptor
 
 const file_internal_node_cases_cases_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/node/cases/cases.proto\x12\x0flockvault.cases\x1a\"internal/protocol/api/backup.proto\x1a!internal/protocol/api/cases.proto\x1a$internal/log/requests/requests.proto\"\x98\x02\n" +
+	"\x1finternal/node/cases/cases.proto\x12\x0flockvault.cases\x1a\"internal/protocol/api/backup.proto\x1a!internal/protocol/api/cases.proto\x1a$internal/log/requests/requests.proto\"\xca\x02\n" +
 	"\aCommand\x12'\n" +
 	"\x04case\x18\x01 \x01(\v2\x13.lockvault.api.CaseR\x04case\x125\n" +
 	"\arequest\x18\x02 \x01(\v2\x1b.lockvault.requests.RequestR\arequest\x12\x1c\n" +
@@ -1527,7 +1599,12 @@ const file_internal_node_cases_cases_proto_rawDesc = "" +
 	"\x06copied\x18\x04 \x01(\bR\x06copied\x12\x12\n" +
 	"\x04void\x18\x05 \x01(\bR\x04void\x121\n" +
 	"\aopening\x18\xe6\x01 \x01(\v2\x16.lockvault.api.OpeningR\aopening\x120\n" +
-	"\x06cutoff\x18\xa4\x03 \x01(\v2\x17.lockvault.cases.CutoffR\x06cutoff\"\x88\x01\n" +
+	"\x06cutoff\x18\xa4\x03 \x01(\v2\x17.lockvault.cases.CutoffR\x06cutoff\x120\n" +
+	"\x06reseal\x18\x90\x1c \x01(\v2\x17.lockvault.cases.ResealR\x06reseal\"h\n" +
+	"\x06Reseal\x12\x1c\n" +
+	"\treference\x18\x01 \x01(\tR\treference\x12\x10\n" +
+	"\x03was\x18\x02 \x01(\fR\x03was\x12.\n" +
+	"\x04part\x18\x03 \x01(\v2\x1a.lockvault.api.SealedNamesR\x04part\"\x88\x01\n" +
 	"\x06Cutoff\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\tR\treference\x12\x18\n" +
 	"\asources\x18\x02 \x03(\tR\asources\x12\x12\n" +
@@ -1645,65 +1722,69 @@ func file_internal_node_cases_cases_proto_rawDescGZIP() []byte {
 	return file_internal_node_cases_cases_proto_rawDescData
 }
 
-var file_internal_node_cases_cases_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_node_cases_cases_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_node_cases_cases_proto_goTypes = []any{
 	(*Command)(nil),           // 0: lockvault.cases.Command
-	(*Cutoff)(nil),            // 1: lockvault.cases.Cutoff
-	(*Closing)(nil),           // 2: lockvault.cases.Closing
-	(*ClosingsRequest)(nil),   // 3: lockvault.cases.ClosingsRequest
-	(*ClosingsReply)(nil),     // 4: lockvault.cases.ClosingsReply
-	(*VouchRequest)(nil),      // 5: lockvault.cases.VouchRequest
-	(*VouchReply)(nil),        // 6: lockvault.cases.VouchReply
-	(*ReopenRequest)(nil),     // 7: lockvault.cases.ReopenRequest
-	(*Review)(nil),            // 8: lockvault.cases.Review
-	(*Share)(nil),             // 9: lockvault.cases.Share
-	(*ShareRequest)(nil),      // 10: lockvault.cases.ShareRequest
-	(*PrintsRequest)(nil),     // 11: lockvault.cases.PrintsRequest
-	(*PrintsReply)(nil),       // 12: lockvault.cases.PrintsReply
-	(*PrintsPosition)(nil),    // 13: lockvault.cases.PrintsPosition
-	(*NamesRequest)(nil),      // 14: lockvault.cases.NamesRequest
-	(*HoldList)(nil),          // 15: lockvault.cases.HoldList
-	(*SealedHolds)(nil),       // 16: lockvault.cases.SealedHolds
-	(*SearchTicket)(nil),      // 17: lockvault.cases.SearchTicket
-	(*StandingRequest)(nil),   // 18: lockvault.cases.StandingRequest
-	(*Erasures)(nil),          // 19: lockvault.cases.Erasures
-	(*Erasures_Erasure)(nil),  // 20: lockvault.cases.Erasures.Erasure
-	(*Erasures_Runs)(nil),     // 21: lockvault.cases.Erasures.Runs
-	(*api.Case)(nil),          // 22: lockvault.api.Case
-	(*requests.Request)(nil),  // 23: lockvault.requests.Request
-	(*api.Opening)(nil),       // 24: lockvault.api.Opening
-	(*api.Link)(nil),          // 25: lockvault.api.Link
-	(*api.SearchRequest)(nil), // 26: lockvault.api.SearchRequest
-	(*api.Hold)(nil),          // 27: lockvault.api.Hold
+	(*Reseal)(nil),            // 1: lockvault.cases.Reseal
+	(*Cutoff)(nil),            // 2: lockvault.cases.Cutoff
+	(*Closing)(nil),           // 3: lockvault.cases.Closing
+	(*ClosingsRequest)(nil),   // 4: lockvault.cases.ClosingsRequest
+	(*ClosingsReply)(nil),     // 5: lockvault.cases.ClosingsReply
+	(*VouchRequest)(nil),      // 6: lockvault.cases.VouchRequest
+	(*VouchReply)(nil),        // 7: lockvault.cases.VouchReply
+	(*ReopenRequest)(nil),     // 8: lockvault.cases.ReopenRequest
+	(*Review)(nil),            // 9: lockvault.cases.Review
+	(*Share)(nil),             // 10: lockvault.cases.Share
+	(*ShareRequest)(nil),      // 11: lockvault.cases.ShareRequest
+	(*PrintsRequest)(nil),     // 12: lockvault.cases.PrintsRequest
+	(*PrintsReply)(nil),       // 13: lockvault.cases.PrintsReply
+	(*PrintsPosition)(nil),    // 14: lockvault.cases.PrintsPosition
+	(*NamesRequest)(nil),      // 15: lockvault.cases.NamesRequest
+	(*HoldList)(nil),          // 16: lockvault.cases.HoldList
+	(*SealedHolds)(nil),       // 17: lockvault.cases.SealedHolds
+	(*SearchTicket)(nil),      // 18: lockvault.cases.SearchTicket
+	(*StandingRequest)(nil),   // 19: lockvault.cases.StandingRequest
+	(*Erasures)(nil),          // 20: lockvault.cases.Erasures
+	(*Erasures_Erasure)(nil),  // 21: lockvault.cases.Erasures.Erasure
+	(*Erasures_Runs)(nil),     // 22: lockvault.cases.Erasures.Runs
+	(*api.Case)(nil),          // 23: lockvault.api.Case
+	(*requests.Request)(nil),  // 24: lockvault.requests.Request
+	(*api.Opening)(nil),       // 25: lockvault.api.Opening
+	(*api.SealedNames)(nil),   // 26: lockvault.api.SealedNames
+	(*api.Link)(nil),          // 27: lockvault.api.Link
+	(*api.SearchRequest)(nil), // 28: lockvault.api.SearchRequest
+	(*api.Hold)(nil),          // 29: lockvault.api.Hold
 }
 var file_internal_node_cases_cases_proto_depIdxs = []int32{
-	22, // 0: lockvault.cases.Command.case:type_name -> lockvault.api.Case
-	23, // 1: lockvault.cases.Command.request:type_name -> lockvault.requests.Request
-	24, // 2: lockvault.cases.Command.opening:type_name -> lockvault.api.Opening
-	1,  // 3: lockvault.cases.Command.cutoff:type_name -> lockvault.cases.Cutoff
-	1,  // 4: lockvault.cases.Closing.cutoff:type_name -> lockvault.cases.Cutoff
-	2,  // 5: lockvault.cases.ClosingsReply.closings:type_name -> lockvault.cases.Closing
-	2,  // 6: lockvault.cases.VouchRequest.closing:type_name -> lockvault.cases.Closing
-	9,  // 7: lockvault.cases.Review.shares:type_name -> lockvault.cases.Share
-	9,  // 8: lockvault.cases.Review.found:type_name -> lockvault.cases.Share
-	25, // 9: lockvault.cases.Share.links:type_name -> lockvault.api.Link
-	26, // 10: lockvault.cases.ShareRequest.search:type_name -> lockvault.api.SearchRequest
-	9,  // 11: lockvault.cases.ShareRequest.share:type_name -> lockvault.cases.Share
-	25, // 12: lockvault.cases.ShareRequest.reserve:type_name -> lockvault.api.Link
-	26, // 13: lockvault.cases.PrintsRequest.search:type_name -> lockvault.api.SearchRequest
-	13, // 14: lockvault.cases.PrintsRequest.from:type_name -> lockvault.cases.PrintsPosition
-	25, // 15: lockvault.cases.PrintsReply.prints:type_name -> lockvault.api.Link
-	13, // 16: lockvault.cases.PrintsReply.next:type_name -> lockvault.cases.PrintsPosition
-	26, // 17: lockvault.cases.NamesRequest.search:type_name -> lockvault.api.SearchRequest
-	27, // 18: lockvault.cases.HoldList.holds:type_name -> lockvault.api.Hold
-	26, // 19: lockvault.cases.StandingRequest.search:type_name -> lockvault.api.SearchRequest
-	20, // 20: lockvault.cases.Erasures.erasures:type_name -> lockvault.cases.Erasures.Erasure
-	21, // 21: lockvault.cases.Erasures.Erasure.removed:type_name -> lockvault.cases.Erasures.Runs
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	23, // 0: lockvault.cases.Command.case:type_name -> lockvault.api.Case
+	24, // 1: lockvault.cases.Command.request:type_name -> lockvault.requests.Request
+	25, // 2: lockvault.cases.Command.opening:type_name -> lockvault.api.Opening
+	2,  // 3: lockvault.cases.Command.cutoff:type_name -> lockvault.cases.Cutoff
+	1,  // 4: lockvault.cases.Command.reseal:type_name -> lockvault.cases.Reseal
+	26, // 5: lockvault.cases.Reseal.part:type_name -> lockvault.api.SealedNames
+	2,  // 6: lockvault.cases.Closing.cutoff:type_name -> lockvault.cases.Cutoff
+	3,  // 7: lockvault.cases.ClosingsReply.closings:type_name -> lockvault.cases.Closing
+	3,  // 8: lockvault.cases.VouchRequest.closing:type_name -> lockvault.cases.Closing
+	10, // 9: lockvault.cases.Review.shares:type_name -> lockvault.cases.Share
+	10, // 10: lockvault.cases.Review.found:type_name -> lockvault.cases.Share
+	27, // 11: lockvault.cases.Share.links:type_name -> lockvault.api.Link
+	28, // 12: lockvault.cases.ShareRequest.search:type_name -> lockvault.api.SearchRequest
+	10, // 13: lockvault.cases.ShareRequest.share:type_name -> lockvault.cases.Share
+	27, // 14: lockvault.cases.ShareRequest.reserve:type_name -> lockvault.api.Link
+	28, // 15: lockvault.cases.PrintsRequest.search:type_name -> lockvault.api.SearchRequest
+	14, // 16: lockvault.cases.PrintsRequest.from:type_name -> lockvault.cases.PrintsPosition
+	27, // 17: lockvault.cases.PrintsReply.prints:type_name -> lockvault.api.Link
+	14, // 18: lockvault.cases.PrintsReply.next:type_name -> lockvault.cases.PrintsPosition
+	28, // 19: lockvault.cases.NamesRequest.search:type_name -> lockvault.api.SearchRequest
+	29, // 20: lockvault.cases.HoldList.holds:type_name -> lockvault.api.Hold
+	28, // 21: lockvault.cases.StandingRequest.search:type_name -> lockvault.api.SearchRequest
+	21, // 22: lockvault.cases.Erasures.erasures:type_name -> lockvault.cases.Erasures.Erasure
+	22, // 23: lockvault.cases.Erasures.Erasure.removed:type_name -> lockvault.cases.Erasures.Runs
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_node_cases_cases_proto_init() }
@@ -1717,7 +1798,7 @@ func file_internal_node_cases_cases_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_node_cases_cases_proto_rawDesc), len(file_internal_node_cases_cases_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

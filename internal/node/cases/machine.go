@@ -51,7 +51,7 @@ func decodeCommand(raw []byte) (c *Command, err error) {
 	}
 	if c = new(Command); raw[0] == formatVersion {
 		c.Case, err = decode(raw)
-	} else if c.UnmarshalVT(raw[1:]) != nil || c.Case == nil && c.Forwarded == nil && c.Cutoff == nil || c.Void && c.Case.GetTentative() == 0 {
+	} else if c.UnmarshalVT(raw[1:]) != nil || c.Case == nil && c.Forwarded == nil && c.Cutoff == nil && c.Reseal == nil || c.Void && c.Case.GetTentative() == 0 {
 		err = vault.Errorf(vault.Failed, "a change to a case is malformed")
 	}
 	return c, err
@@ -67,6 +67,9 @@ func Apply(store rsm.Writer, at *rsm.Entry, encoded []byte) ([]byte, error) {
 	}
 	if command.Cutoff != nil {
 		return nil, putCutoff(store, command.Cutoff)
+	}
+	if command.Reseal != nil {
+		return nil, command.Reseal.apply(store)
 	}
 	sent := command.Case
 	if command.Void {

@@ -126,7 +126,7 @@ func inCommands(links []*api.Link) iter.Seq[[]*api.Link] {
 }
 
 func (s *service) sealNames(names *api.Case) (*api.SealedNames, error) {
-	id := hmac.New(sha256.New, s.PathSecret[:])
+	id := hmac.New(sha256.New, s.namingKey())
 	for _, link := range names.Links {
 		id.Write([]byte(link.Key() + "\x00"))
 	}

@@ -24,7 +24,7 @@ func auditingRefusals[Request interface{ GetTicket() *api.Ticket }, Reply any](
 		}
 		event.By, event.Refused = from.Name, err.Error()
 		// Only a repeat of the very request, with the same answer, shares an entry.
-		digest := sha256.Sum256(fmt.Appendf(nil, "%x %q %x %q %q %q %q", s.PathSecret, from.Serial, request.GetTicket().GetRequest(), event.Action, event.Source, event.Detail, event.Refused))
+		digest := sha256.Sum256(fmt.Appendf(nil, "%x %q %x %q %q %q %q", s.namingKey(), from.Serial, request.GetTicket().GetRequest(), event.Action, event.Source, event.Detail, event.Refused))
 		if failed := s.Twin.Note(ctx, binary.BigEndian.Uint64(digest[:]), event); failed != nil {
 			return reply, vault.NoEffect(failed)
 		}

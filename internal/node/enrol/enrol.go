@@ -21,6 +21,7 @@ import (
 	"github.com/lockvault/lockvault/internal/log/requests"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/keyring"
 	"github.com/lockvault/lockvault/internal/protocol/pki"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
@@ -52,6 +53,9 @@ type Config struct {
 
 	Issuer      *pki.Authority
 	DedupSecret [32]byte
+	Keyring     keyring.Source
+	// Fresh returns once this node's map has every change that was spread before the call.
+	Fresh func(context.Context) error
 	// Records keeps the revocations, and Revocations reads this node's copy.
 	Records     *recordstore.Store
 	Revocations Revocations
@@ -106,9 +110,9 @@ func New(config Config) (*Service, error) {
 	s.people.Kept = config.Revocations.Records
 	s.leases.held = map[string]*lease{}
 	api.RegisterCredential.Handle(config.Server, bounded(s.register))
-	api.IssueCredentials.Handle(config.Server, bounded(s.issue))
-	api.Enrol.Handle(config.Server, bounded(s.enrol))
-	api.RenewCredential.Handle(config.Server, bounded(s.renew))
+	api.IssueCredentials.Handle(config.Server, certifying(s, s.issue))
+	api.Enrol.Handle(config.Server, certifying(s, s.enrol))
+	api.RenewCredential.Handle(config.Server, certifying(s, s.renew))
 	api.RevokeCredential.Handle(config.Server, bounded(s.revoke))
 	api.LeastMade.Handle(config.Server, s.serveLeastMade)
 	api.ListCredentials.Handle(config.Server, bounded(s.list))
@@ -228,6 +232,9 @@ func (s *Service) list(ctx context.Context, from *vault.Identity, request *api.L
 	otherLife := sync.OnceValue(func() uint64 { return s.otherLifeIfKnown(ctx) })
 	// The revocations decide, and a revocation may have been interrupted before it marked the records.
 	for _, r := range s.asTheyStand(found.GetCredentials()).Credentials {
+		if ended, _ := s.wasEnded(s.config.Keyring(), r); ended { // a node that cannot tell lists it as it was
+			r.Revoked = true
+		}
 		if r.Expires != 0 {
 			r.Expired = r.Expires < state.GetDate()
 		} else if r.TokenExpires != 0 && len(r.PublicKey) == 0 && r.Recovery == nil {

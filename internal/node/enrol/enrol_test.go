@@ -22,6 +22,7 @@ import (
 	"github.com/lockvault/lockvault/internal/log/requests"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/keyring"
 	"github.com/lockvault/lockvault/internal/protocol/pki"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
@@ -104,6 +105,7 @@ func newFixtureFor(ctx context.Context, t *testing.T) *fixture {
 			Records: store, Revocations: Revocations{Map: f.current.Load, Records: f.records},
 			Peers: peers{node, f}, Server: node, Log: node.Log, Clock: &f.clock, Logger: slog.Default(), Issuer: issuer, Trail: uncopied{},
 			Life: func() uint64 { return 1 }, Tick: node.Log.Barrier,
+			Keyring:      func() *keyring.Ring { return &keyring.Ring{All: make([]keyring.Keys, 1)} },
 			HasBackups:   func(context.Context, string) (bool, error) { return false, nil },
 			RevokeS3Keys: func(*records.Tx, string, string) ([]string, []*catalog.Event) { return nil, nil },
 			ParkedBy:     func(context.Context, []vault.Site, string) [][]byte { return nil },

@@ -56,10 +56,14 @@ func (s *Service) record(ctx context.Context, id *vault.Identity) error {
 }
 
 func (s *Service) recordAt(ctx context.Context, at vault.Site, id *vault.Identity) error {
-	if record, err := s.lookUp(ctx, at, id.Serial); err != nil || record != nil && record.Expires >= id.Expires {
+	stored, err := s.lookUp(ctx, at, id.Serial)
+	if err != nil || stored != nil && stored.Expires >= id.Expires {
 		return err
 	}
 	record := recordOf(id)
+	if stored == nil {
+		s.noteCaller(record, id)
+	}
 	if s.fromSecrets(id) {
 		record.Met = s.config.Trail.OwnDate()
 		// Both sites may meet it at once, so the first has the audit entry if it answers.
@@ -88,6 +92,11 @@ func (s *Service) fromSecrets(id *vault.Identity) bool {
 	return id.Expires != 0 && id.Has(vault.AnyUser) && (id.Made == 0 || id.Made == s.config.Revocations.leastMade(id.Name))
 }
 
+// isFounderLike reports whether a credential from the secrets file is like the one that "init" makes.
+func isFounderLike(r *api.Credential) bool {
+	return r.Name == "admin" && vault.Roles(r.Roles) == vault.RoleAdmin
+}
+
 // Report names the credentials from the secrets file that the cluster has lately met, but for its first administrator's.
 func (s *Service) Report(report *api.NodeReport) {
 	if report.Cell == nil || s.config.Peers.Self().CellID() != registryCell {
@@ -97,7 +106,7 @@ func (s *Service) Report(report *api.NodeReport) {
 	defer release()
 	met := slices.DeleteFunc(watchedIn(state), func(r *api.Credential) bool { return r.Met == 0 })
 	slices.SortFunc(met, func(a, b *api.Credential) int { return cmp.Compare(a.Met, b.Met) })
-	founder := slices.IndexFunc(met, func(r *api.Credential) bool { return r.Name == "admin" && vault.Roles(r.Roles) == vault.RoleAdmin })
+	founder := slices.IndexFunc(met, isFounderLike)
 	for i, record := range slices.Backward(met) {
 		if i != founder && record.Met > s.config.Trail.OwnDate()-alertFor.Milliseconds() && len(report.Cell.FromSecrets) < maxAlerts {
 			report.Cell.FromSecrets = append(report.Cell.FromSecrets, record.Name)

@@ -171,6 +171,7 @@ func merge(stored []byte, update *api.Credential) (*api.Credential, error) {
 	record.Made = max(record.Made, update.Made) // earlier releases dated each try of a request anew, and a revocation must cover them all
 	record.Expires = max(record.Expires, update.Expires)
 	record.Enrolled = max(record.Enrolled, update.Enrolled)
+	addHolders(record, update)
 	if record.Recovery != nil {
 		record.Recovery.Used = max(record.Recovery.Used, update.Recovery.GetUsed())
 	}

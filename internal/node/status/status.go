@@ -152,6 +152,9 @@ func (s *Service) Cluster(ctx context.Context, request *api.StatusRequest) *api.
 	reply := &api.StatusReply{MaxSkew: m.Settings.MaxSkew, FormatLevel: uint32(m.Level())}
 	reply.NoTiebreaker = m.Level() >= vault.LineLevel && m.Settings.Tiebreaker == nil
 	reply.DefaultTiebreaker = m.Settings.Tiebreaker.GetByDefault()
+	if g := m.Generation(); g != nil {
+		reply.SecretGeneration, reply.SecretInForce, reply.SecretComplete = g.Number, !g.Changing(), g.Complete
+	}
 	arrived := make([]time.Time, len(m.Sites)*len(m.Cells))
 	var asking sync.WaitGroup
 	for at, info := range m.Sites {

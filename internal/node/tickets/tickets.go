@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/keyring"
 	"github.com/lockvault/lockvault/internal/protocol/pki"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
@@ -37,6 +38,7 @@ var (
 // Service keeps one node's keys.
 type Service struct {
 	peers site.Peers
+	ring  keyring.Source
 	keys  pki.TicketKeys
 
 	flights             singleflight.Group
@@ -44,8 +46,8 @@ type Service struct {
 }
 
 // Share registers the service's calls, and makes the node's server settings issue and take tickets.
-func Share(peers site.Peers, server wire.Registrar, accepting *tls.Config) *Service {
-	s := &Service{peers: peers}
+func Share(peers site.Peers, ring keyring.Source, server wire.Registrar, accepting *tls.Config) *Service {
+	s := &Service{peers: peers, ring: ring}
 	s.keys.Spent = s.isSpent
 	askMethod.Handle(server, s.serveAsk)
 	swapMethod.Handle(server, s.serveSwap)
@@ -54,9 +56,17 @@ func Share(peers site.Peers, server wire.Registrar, accepting *tls.Config) *Serv
 }
 
 // isSpent reports whether a node has left since a key was made. Whoever has read its memory could pose as any other with that key.
-func (s *Service) isSpent(id pki.TicketKeyID) bool {
+func (s *Service) isSpent(id pki.TicketKeyID, secret []byte) bool {
 	m := s.peers.Map()
-	return m.Level() >= vault.GuardLevel && uint16(id) != uint16(m.Departures())
+	return m.Level() >= vault.GuardLevel && (uint16(id) != uint16(m.Departures()) || secret != nil && id != s.idFor(id>>departureBits, secret))
+}
+
+// idFor completes a key's random ID. After a rotation it is a keyed hash, since the holder of an old master secret may have planted keys.
+func (s *Service) idFor(random pki.TicketKeyID, secret []byte) pki.TicketKeyID {
+	if ring := s.ring(); ring.InForce() > 0 {
+		random = pki.TicketKeyID(ring.Current().TicketKeyID(secret))
+	}
+	return random<<departureBits | pki.TicketKeyID(uint16(s.peers.Map().Departures()))
 }
 
 // Run gets the site's keys, so that they outlive a restart of every node in turn.
@@ -116,7 +126,7 @@ func (s *Service) gather() {
 	}
 	if !s.keys.CanSeal() {
 		key := pki.NewTicketKey()
-		key.ID = key.ID<<departureBits | pki.TicketKeyID(uint16(s.peers.Map().Departures()))
+		key.ID = s.idFor(key.ID, key.Secret)
 		s.keys.Add(key)
 		s.swap()
 	}

@@ -10,16 +10,19 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/keyring"
 	"github.com/lockvault/lockvault/internal/protocol/pki"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/tools/testnet"
 )
 
+func firstSecret() *keyring.Ring { return &keyring.Ring{All: make([]keyring.Keys, 1)} }
+
 func TestEveryCellOfASiteGetsEachDaysKeyAndDropsItAfterAWeek(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var sites [2][]*Service
 		for _, node := range testnet.New(t.Context(), 4, 3, nil).Nodes {
-			sites[node.Self().Site] = append(sites[node.Self().Site], Share(node, node, new(tls.Config)))
+			sites[node.Self().Site] = append(sites[node.Self().Site], Share(node, firstSecret, node, new(tls.Config)))
 		}
 		var made []pki.TicketKeyID
 		for day := range 10 {
@@ -46,12 +49,30 @@ func TestF191_NoKeyThatARemovedNodeKnewSealsATicket(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		net := testnet.New(t.Context(), 1, 3, nil)
 		net.Map.Settings = &site.Settings{FormatLevel: uint32(vault.GuardLevel)}
-		s := Share(net.Nodes[0], net.Nodes[0], new(tls.Config))
+		s := Share(net.Nodes[0], firstSecret, net.Nodes[0], new(tls.Config))
 		s.fetch(0)
 		known := s.keys.All()[0].ID
-		require.False(t, s.isSpent(known))
+		require.False(t, s.isSpent(known, nil))
 		net.Map.Nodes = slices.Delete(net.Map.Nodes, 1, 2)
-		require.True(t, s.isSpent(known))
+		require.True(t, s.isSpent(known, nil))
+		require.False(t, s.keys.CanSeal())
+		s.fetch(0)
+		require.True(t, s.keys.CanSeal())
+	})
+}
+
+func TestR32_NoKeyThatWasPlantedBeforeARotationSealsATicket(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		net, ring := testnet.New(t.Context(), 1, 3, nil), firstSecret()
+		net.Map.Settings = &site.Settings{FormatLevel: uint32(vault.LineLevel)}
+		s := Share(net.Nodes[0], func() *keyring.Ring { return ring }, net.Nodes[0], new(tls.Config))
+		planted := pki.NewTicketKey()
+		planted.ID = planted.ID<<departureBits | 1 // as the next generation counts
+		s.keys.Add(planted)
+		s.fetch(0)
+
+		ring.All, ring.Generation = append(ring.All, keyring.NewSecret().Keys()), &site.Generation{Number: 1, InForce: 1}
+		net.Map.Credentials = &site.Credentials{Generation: ring.Generation}
 		require.False(t, s.keys.CanSeal())
 		s.fetch(0)
 		require.True(t, s.keys.CanSeal())

@@ -63,7 +63,16 @@ type Credential struct {
 	// Level 4, set by each log: the greatest order of a request for a run that it had then.
 	LastRequest uint64 `protobuf:"varint,1401,opt,name=last_request,json=lastRequest,proto3" json:"last_request,omitempty"`
 	// Level 4, for a machine's: an officer has approved it, or its issuer needs no second person. Its token may then be spent freely.
-	Approved      bool `protobuf:"varint,1510,opt,name=approved,proto3" json:"approved,omitempty"`
+	Approved bool `protobuf:"varint,1510,opt,name=approved,proto3" json:"approved,omitempty"`
+	// Level 4: the keyring.Holder of each of its last certificates, but for the one that public_key stands for.
+	Holders [][]byte `protobuf:"bytes,3600,rep,name=holders,proto3" json:"holders,omitempty"`
+	// Level 4: the generation of the master secret that last certified it.
+	Generation uint32 `protobuf:"varint,3601,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Level 4: the serial of the credential from the secrets file at the top of the chain that issued it.
+	// After "?", it is that of an issuer whose key was not on record.
+	Origin string `protobuf:"bytes,3602,opt,name=origin,proto3" json:"origin,omitempty"`
+	// Level 4: someone has renewed it who showed a key that is not on record.
+	Strayed       bool `protobuf:"varint,3603,opt,name=strayed,proto3" json:"strayed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -241,6 +250,34 @@ func (x *Credential) GetLastRequest() uint64 {
 func (x *Credential) GetApproved() bool {
 	if x != nil {
 		return x.Approved
+	}
+	return false
+}
+
+func (x *Credential) GetHolders() [][]byte {
+	if x != nil {
+		return x.Holders
+	}
+	return nil
+}
+
+func (x *Credential) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Credential) GetOrigin() string {
+	if x != nil {
+		return x.Origin
+	}
+	return ""
+}
+
+func (x *Credential) GetStrayed() bool {
+	if x != nil {
+		return x.Strayed
 	}
 	return false
 }
@@ -1029,7 +1066,7 @@ var File_internal_protocol_api_credentials_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_credentials_proto_rawDesc = "" +
 	"\n" +
-	"'internal/protocol/api/credentials.proto\x12\rlockvault.api\x1a internal/protocol/site/map.proto\x1a\"internal/protocol/api/ticket.proto\"\xe0\x04\n" +
+	"'internal/protocol/api/credentials.proto\x12\rlockvault.api\x1a internal/protocol/site/map.proto\x1a\"internal/protocol/api/ticket.proto\"\xd0\x05\n" +
 	"\n" +
 	"Credential\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\tR\x06serial\x12\x12\n" +
@@ -1056,7 +1093,13 @@ const file_internal_protocol_api_credentials_proto_rawDesc = "" +
 	" \x01(\x03R\benrolled\x12\"\n" +
 	"\flast_request\x18\xf9\n" +
 	" \x01(\x04R\vlastRequest\x12\x1b\n" +
-	"\bapproved\x18\xe6\v \x01(\bR\bapproved\"F\n" +
+	"\bapproved\x18\xe6\v \x01(\bR\bapproved\x12\x19\n" +
+	"\aholders\x18\x90\x1c \x03(\fR\aholders\x12\x1f\n" +
+	"\n" +
+	"generation\x18\x91\x1c \x01(\rR\n" +
+	"generation\x12\x17\n" +
+	"\x06origin\x18\x92\x1c \x01(\tR\x06origin\x12\x19\n" +
+	"\astrayed\x18\x93\x1c \x01(\bR\astrayed\"F\n" +
 	"\bRecovery\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x03R\x04life\x12\x12\n" +

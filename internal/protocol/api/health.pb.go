@@ -78,8 +78,12 @@ type StatusReply struct {
 	NoTiebreaker bool `protobuf:"varint,1500,opt,name=no_tiebreaker,json=noTiebreaker,proto3" json:"no_tiebreaker,omitempty"`
 	// It has one whose place nobody chose.
 	DefaultTiebreaker bool `protobuf:"varint,1501,opt,name=default_tiebreaker,json=defaultTiebreaker,proto3" json:"default_tiebreaker,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// As in site.Generation (level 4).
+	SecretGeneration uint32 `protobuf:"varint,3600,opt,name=secret_generation,json=secretGeneration,proto3" json:"secret_generation,omitempty"`
+	SecretInForce    bool   `protobuf:"varint,3601,opt,name=secret_in_force,json=secretInForce,proto3" json:"secret_in_force,omitempty"`
+	SecretComplete   bool   `protobuf:"varint,3602,opt,name=secret_complete,json=secretComplete,proto3" json:"secret_complete,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *StatusReply) Reset() {
@@ -143,6 +147,27 @@ func (x *StatusReply) GetNoTiebreaker() bool {
 func (x *StatusReply) GetDefaultTiebreaker() bool {
 	if x != nil {
 		return x.DefaultTiebreaker
+	}
+	return false
+}
+
+func (x *StatusReply) GetSecretGeneration() uint32 {
+	if x != nil {
+		return x.SecretGeneration
+	}
+	return 0
+}
+
+func (x *StatusReply) GetSecretInForce() bool {
+	if x != nil {
+		return x.SecretInForce
+	}
+	return false
+}
+
+func (x *StatusReply) GetSecretComplete() bool {
+	if x != nil {
+		return x.SecretComplete
 	}
 	return false
 }
@@ -465,13 +490,16 @@ const file_internal_protocol_api_health_proto_rawDesc = "" +
 	"\n" +
 	"\"internal/protocol/api/health.proto\x12\rlockvault.api\x1a\"internal/protocol/api/status.proto\"%\n" +
 	"\rStatusRequest\x12\x14\n" +
-	"\x05quick\x18\x01 \x01(\bR\x05quick\"\xd3\x01\n" +
+	"\x05quick\x18\x01 \x01(\bR\x05quick\"\xd4\x02\n" +
 	"\vStatusReply\x12/\n" +
 	"\x05sites\x18\x01 \x03(\v2\x19.lockvault.api.SiteStatusR\x05sites\x12\x19\n" +
 	"\bmax_skew\x18\x02 \x01(\x03R\amaxSkew\x12\"\n" +
 	"\fformat_level\x18\xc0\x02 \x01(\rR\vformatLevel\x12$\n" +
 	"\rno_tiebreaker\x18\xdc\v \x01(\bR\fnoTiebreaker\x12.\n" +
-	"\x12default_tiebreaker\x18\xdd\v \x01(\bR\x11defaultTiebreaker\"Q\n" +
+	"\x12default_tiebreaker\x18\xdd\v \x01(\bR\x11defaultTiebreaker\x12,\n" +
+	"\x11secret_generation\x18\x90\x1c \x01(\rR\x10secretGeneration\x12'\n" +
+	"\x0fsecret_in_force\x18\x91\x1c \x01(\bR\rsecretInForce\x12(\n" +
+	"\x0fsecret_complete\x18\x92\x1c \x01(\bR\x0esecretComplete\"Q\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12/\n" +

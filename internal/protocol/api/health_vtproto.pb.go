@@ -46,6 +46,9 @@ func (m *StatusReply) CloneVT() *StatusReply {
 	r.FormatLevel = m.FormatLevel
 	r.NoTiebreaker = m.NoTiebreaker
 	r.DefaultTiebreaker = m.DefaultTiebreaker
+	r.SecretGeneration = m.SecretGeneration
+	r.SecretInForce = m.SecretInForce
+	r.SecretComplete = m.SecretComplete
 	if rhs := m.Sites; rhs != nil {
 		tmpContainer := make([]*SiteStatus, len(rhs))
 		for k, v := range rhs {
@@ -257,6 +260,43 @@ func (m *StatusReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SecretComplete {
+		i--
+		if m.SecretComplete {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xe1
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.SecretInForce {
+		i--
+		if m.SecretInForce {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xe1
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.SecretGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SecretGeneration))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xe1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.DefaultTiebreaker {
 		i--
@@ -678,6 +718,15 @@ func (m *StatusReply) SizeVT() (n int) {
 	if m.DefaultTiebreaker {
 		n += 3
 	}
+	if m.SecretGeneration != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.SecretGeneration))
+	}
+	if m.SecretInForce {
+		n += 4
+	}
+	if m.SecretComplete {
+		n += 4
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1014,6 +1063,65 @@ func (m *StatusReply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DefaultTiebreaker = bool(v != 0)
+		case 3600:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SecretGeneration", wireType)
+			}
+			m.SecretGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SecretGeneration |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3601:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SecretInForce", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SecretInForce = bool(v != 0)
+		case 3602:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SecretComplete", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SecretComplete = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2111,6 +2219,65 @@ func (m *StatusReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.DefaultTiebreaker = bool(v != 0)
+		case 3600:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SecretGeneration", wireType)
+			}
+			m.SecretGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SecretGeneration |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3601:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SecretInForce", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SecretInForce = bool(v != 0)
+		case 3602:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SecretComplete", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SecretComplete = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

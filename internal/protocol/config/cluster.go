@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/keyring"
 	"github.com/lockvault/lockvault/internal/protocol/pki"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 )
@@ -13,17 +14,23 @@ import (
 const (
 	clusterKind    = "cluster"
 	clusterIDBytes = 16
-
-	issuerPurpose = "client issuer"
-	dedupPurpose  = "dedup secret"
 )
+
+// Secret is 256 random bits.
+type Secret = keyring.Secret
+
+// NewSecret draws a secret.
+func NewSecret() Secret { return keyring.NewSecret() }
 
 // Cluster is what an owner keeps safe: every node's and client's config can be made from it.
 type Cluster struct {
-	Trust        *pki.Trust `json:"authorities"`
-	RootKey      Secret     `json:"root_key"`
-	MasterSecret Secret     `json:"master_secret"`
-	Map          *site.Map  `json:"map"`
+	Trust *pki.Trust `json:"authorities"`
+	Generation
+	// Next is set from before a rotation begins until it is complete.
+	Next *Generation `json:"next,omitempty"`
+	// Former is what is kept of the earlier generations, the first one first.
+	Former []Former  `json:"former,omitempty"`
+	Map    *site.Map `json:"map"`
 	// Installed has, by node name, what the map does not say. An older file may lack it.
 	Installed map[string]Installation `json:"installed,omitempty"`
 }
@@ -55,9 +62,9 @@ func NewCluster(m *site.Map) (*Cluster, error) {
 		rand.Read(m.ClusterId)
 	}
 	m.Credentials = &site.Credentials{Date: time.Now().Unix()}
-	c := &Cluster{RootKey: NewSecret(), MasterSecret: NewSecret(), Map: m}
+	c := &Cluster{Generation: newGeneration(), Map: m}
 	var err error
-	c.Trust, err = pki.NewTrust(m.ClusterId, c.RootKey, c.MasterSecret.Derive(issuerPurpose))
+	c.Trust, err = pki.NewTrust(m.ClusterId, c.RootKey, c.lasting().Issuer)
 	return c, err
 }
 
@@ -72,10 +79,14 @@ func LoadCluster(path string) (*Cluster, error) {
 
 // Save writes the secrets.
 func (c *Cluster) Save(path string) error {
+	version := formatVersion
+	if c.Next != nil || len(c.Former) > 0 {
+		version = rotatedVersion
+	}
 	return WriteJSON(path, struct {
 		header
 		*Cluster
-	}{header{clusterKind, formatVersion}, c})
+	}{header{clusterKind, version}, c})
 }
 
 // Node makes a config, with a new key, for a node of the map.
@@ -84,7 +95,7 @@ func (c *Cluster) Node(id vault.NodeID, dataDir string) (*Node, error) {
 	if self == nil {
 		return nil, vault.Errorf(vault.Invalid, "the cluster has no node %d", id)
 	}
-	root, err := c.Trust.Root(c.RootKey)
+	root, err := c.root()
 	if err != nil {
 		return nil, err
 	}
@@ -94,9 +105,10 @@ func (c *Cluster) Node(id vault.NodeID, dataDir string) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	master, former := c.Newest()
 	return &Node{
 		ID: id, DataDir: dataDir, Trust: c.Trust, Credential: credential, Map: c.Map,
-		MasterSecret: c.MasterSecret, DedupSecret: c.MasterSecret.Derive(dedupPurpose),
+		MasterSecret: master.MasterSecret, Former: former, DedupSecret: c.lasting().Dedup,
 	}, nil
 }
 
@@ -110,18 +122,14 @@ func (c *Cluster) Client(id vault.Identity) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Client{Trust: c.Trust, Credential: credential, DedupSecret: c.MasterSecret.Derive(dedupPurpose), Map: c.Map}, nil
-}
-
-func (c *Cluster) issuer() (*pki.Authority, error) {
-	return c.Trust.Issuer(c.MasterSecret.Derive(issuerPurpose))
+	return &Client{Trust: c.Trust, Credential: credential, DedupSecret: c.lasting().Dedup, Map: c.Map}, nil
 }
 
 func (c *Cluster) check() error {
 	if c.Trust == nil {
 		return errors.New("it needs authorities")
 	}
-	if _, err := c.Trust.Root(c.RootKey); err != nil {
+	if _, err := c.root(); err != nil {
 		return err
 	}
 	if _, err := c.issuer(); err != nil {

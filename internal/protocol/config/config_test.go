@@ -44,8 +44,8 @@ func TestConfigsSurviveAPrivateFile(t *testing.T) {
 	loaded, err := LoadNode(path)
 	require.NoError(t, err)
 	require.Equal(t, filepath.Join(filepath.Dir(path), "data"), loaded.DataDir)
-	require.Equal(t, node.Derive("x"), loaded.Derive("x"))
-	require.NotEqual(t, loaded.Derive("x"), loaded.Derive("y"))
+	require.Equal(t, node.Lasting(), loaded.Lasting())
+	require.NotEqual(t, loaded.Lasting().Wrapping, loaded.Lasting().Index)
 
 	path, _ = saved(t, cluster)
 	kept, err := LoadCluster(path)
@@ -154,4 +154,24 @@ func FuzzToken(f *testing.F) {
 			require.NoError(t, parsed.Map.Check())
 		}
 	})
+}
+
+func TestR32_SecretsWithSeveralGenerationsAreRefusedByEarlierReleases(t *testing.T) {
+	cluster, _, _ := newConfigs(t)
+	path := filepath.Join(t.TempDir(), "secrets.json")
+	require.NoError(t, cluster.DrawNext())
+	for _, step := range []func(){func() {}, cluster.DropOld} {
+		step()
+		require.NoError(t, cluster.Save(path))
+		text, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.Contains(t, string(text), `"version": 2`)
+		loaded, err := LoadCluster(path)
+		require.NoError(t, err)
+		require.Equal(t, cluster.roots(), loaded.roots())
+
+		client, err := loaded.Client(vault.Identity{Name: "pc", Roles: vault.RoleSource})
+		require.NoError(t, err)
+		require.True(t, SecretFiles{Of: client}.Is(strings.NewReader(string(text))), "backups must still leave it out")
+	}
 }

@@ -21,7 +21,9 @@ import (
 
 const (
 	formatVersion = 1
-	maxFileBytes  = 16 << 20
+	// rotatedVersion is that of secrets with several generations. Release 0.7.0 would write them back without the newest.
+	rotatedVersion = 2
+	maxFileBytes   = 16 << 20
 )
 
 // header opens every file.
@@ -59,7 +61,7 @@ func parse(raw []byte, kind string, into checker) error {
 		return errors.New("it is not a Lockvault config")
 	case head.Kind != kind:
 		return fmt.Errorf("it is a %q config", head.Kind)
-	case head.Version != formatVersion:
+	case head.Version != formatVersion && (head.Version != rotatedVersion || kind != clusterKind):
 		return fmt.Errorf("it has format %d, and this program reads format %d", head.Version, formatVersion)
 	}
 	if err := checkKeys(raw, into); err != nil {

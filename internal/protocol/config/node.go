@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/keyring"
 	"github.com/lockvault/lockvault/internal/protocol/pki"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 )
@@ -36,7 +37,9 @@ type Node struct {
 	Trust        *pki.Trust      `json:"authorities"`
 	Credential   *pki.Credential `json:"credential"`
 	MasterSecret Secret          `json:"master_secret"`
-	DedupSecret  Secret          `json:"dedup_secret"`
+	// Former has the sub-keys of the master secrets before that one. The map brings later ones.
+	Former      []keyring.Keys `json:"former,omitempty"`
+	DedupSecret Secret         `json:"dedup_secret"`
 	// Map is the first map. The node keeps newer ones in DataDir.
 	Map *site.Map `json:"map"`
 
@@ -83,8 +86,18 @@ func (n *Node) Self() *site.Node { return n.Map.Node(n.ID) }
 // ListenAddress returns where the node listens.
 func (n *Node) ListenAddress() string { return cmp.Or(n.Listen, n.Self().Address) }
 
-// Derive returns the master secret's sub-key for a purpose. It is the same on every node.
-func (n *Node) Derive(purpose string) [32]byte { return n.MasterSecret.Derive(purpose) }
+// Lasting returns the sub-keys of the cluster's first master secret.
+func (n *Node) Lasting() keyring.Keys {
+	if len(n.Former) > 0 {
+		return n.Former[0]
+	}
+	return n.MasterSecret.Keys()
+}
+
+// Ring returns the node's keys under a map.
+func (n *Node) Ring(m *site.Map) *keyring.Ring {
+	return keyring.Open(m.Generation(), n.MasterSecret, n.Former, n.ID, n.Credential.Key)
+}
 
 // TLS returns the settings for accepting connections and for dialling other nodes.
 // They renew the node's working certificate as the cluster's date moves.
@@ -103,7 +116,7 @@ func (n *Node) ServerTLS() *tls.Config { return n.Trust.ServerTLS(n.Credential) 
 func (n *Node) Identity() (*vault.Identity, error) { return n.Trust.Check(n.Credential) }
 
 // Issuer returns the authority that signs clients' certificates.
-func (n *Node) Issuer() (*pki.Authority, error) { return n.Trust.Issuer(n.Derive(issuerPurpose)) }
+func (n *Node) Issuer() (*pki.Authority, error) { return n.Trust.Issuer(n.Lasting().Issuer) }
 
 func (n *Node) check() error {
 	if n.Trust == nil || n.Credential == nil || n.DataDir == "" {
@@ -119,7 +132,7 @@ func (n *Node) check() error {
 	if self := n.Self(); self == nil || id.Node != n.ID || id.Site != self.SiteID() {
 		return fmt.Errorf("its certificate and its map do not both name node %d", n.ID)
 	}
-	if n.DedupSecret != n.Derive(dedupPurpose) {
+	if n.DedupSecret != n.Lasting().Dedup {
 		return errors.New("its master secret and its dedup secret are of different clusters")
 	}
 	_, err = n.Issuer()

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/keyring"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 )
 
@@ -82,8 +83,8 @@ func (s SecretFiles) Is(content io.Reader) bool {
 func (s SecretFiles) hasSecret(text string) bool {
 	for word := range strings.FieldsFuncSeq(text, func(r rune) bool { return !strings.ContainsRune("0123456789abcdef", r) }) {
 		var found Secret
-		if len(word) == 2*(len(found)+checksumBytes) && found.UnmarshalText([]byte(word)) == nil &&
-			(found == s.Of.DedupSecret || found.Derive(dedupPurpose) == s.Of.DedupSecret) {
+		if len(word) == keyring.TextBytes && found.UnmarshalText([]byte(word)) == nil &&
+			(found == s.Of.DedupSecret || found.Keys().Dedup == s.Of.DedupSecret) {
 			return true
 		}
 	}

@@ -25,6 +25,8 @@ type Cluster struct {
 	Nodes       []NodeRelease `json:"nodes"`
 	// Upgrade says how far an upgrade has come and whether the next host may stop. It is empty if none is under way.
 	Upgrade string `json:"upgrade"`
+	// MasterSecret is nil unless that has been changed.
+	MasterSecret *MasterSecret `json:"master_secret,omitempty"`
 	// Time is the median of the clocks that answered.
 	Time time.Time `json:"time"`
 	// Rehearsal is the last rehearsal of a recovery, or nil if there has been none.
@@ -163,6 +165,8 @@ func (v *view) judge() *Cluster {
 	j.Warnings = append(j.Warnings, quotaWarnings(reply)...)
 	j.Warnings = append(j.Warnings, secretsWarnings(reply)...)
 	j.Warnings = append(j.Warnings, tiebreakerWarnings(reply)...)
+	j.MasterSecret = masterSecret(reply)
+	j.Warnings = append(j.Warnings, j.MasterSecret.warnings()...)
 	j.Healthy = len(j.Problems) == 0
 	j.conclude()
 	j.FormatLevel, j.Nodes = int(reply.FormatLevel), releases(reply)

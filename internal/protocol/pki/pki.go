@@ -48,8 +48,14 @@ func RenewalDue(id *vault.Identity, date int64) bool {
 
 // Authority signs certificates. It is safe for concurrent use.
 type Authority struct {
-	cert *x509.Certificate
-	key  ed25519.PrivateKey
+	cert  *x509.Certificate
+	key   ed25519.PrivateKey
+	prove func(*vault.Identity)
+}
+
+// Proving returns an authority that has prove add proofs to each identity, once that has its key and serial.
+func (a *Authority) Proving(prove func(*vault.Identity)) *Authority {
+	return &Authority{cert: a.cert, key: a.key, prove: prove}
 }
 
 // NewTrust makes the certificates of a new cluster's two authorities from the seeds of their keys.
@@ -62,7 +68,7 @@ func NewTrust(clusterID []byte, rootSeed, issuerSeed [32]byte) (*Trust, error) {
 			IsCA: true, BasicConstraintsValid: true, KeyUsage: x509.KeyUsageCertSign,
 		}
 	}
-	root := &Authority{template(rootName), rootKey}
+	root := &Authority{cert: template(rootName), key: rootKey}
 	rootDER, err := root.sign(root.cert, PublicKey(rootKey))
 	if err != nil {
 		return nil, err
@@ -94,10 +100,14 @@ func (a *Authority) Certify(id vault.Identity, key ed25519.PublicKey) (der []byt
 	if id.Serial == "" {
 		id.Serial = NewSerial()
 	}
+	if a.prove != nil {
+		id.Key, id.Generation, id.Proofs = string(key), 0, ""
+		a.prove(&id)
+	}
 	template := &x509.Certificate{
 		Subject:   pkix.Name{SerialNumber: id.Serial},
 		NotBefore: dawn, NotAfter: never,
-		URIs:        []*url.URL{identityURL(&id)},
+		URIs:        []*url.URL{identityURL(&id, key)},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
@@ -132,6 +142,11 @@ func random(n int) []byte {
 	raw := make([]byte, n)
 	rand.Read(raw)
 	return raw
+}
+
+// WasRenewed reports whether a certificate that ends on one date is likely a renewal of one made on another. Both are in Unix seconds.
+func WasRenewed(made, expires int64) bool {
+	return expires-Expiry(made) > int64(Lifetime/time.Second)/6
 }
 
 // IsSerial reports whether text has the form that NewSerial gives.

@@ -84,8 +84,10 @@ func TestIdentitySurvivesAHandshakeWhateverTheDate(t *testing.T) {
 	server := c.ServerTLS(issue(t, c.root, aNode))
 	longExpired := vault.Identity{Name: "Zoë &=?#\xff", Serial: "s", Roles: vault.RoleSource, Source: "a b/%\n", Expires: 1e9}
 	for id, by := range map[vault.Identity]*Authority{aNode: c.root, longExpired: c.issuer} {
-		got, err := handshake(server, c.ClientTLS(issue(t, by, id)))
+		own := issue(t, by, id)
+		got, err := handshake(server, c.ClientTLS(own))
 		require.NoError(t, err)
+		id.Key = string(PublicKey(own.Key))
 		require.Equal(t, id, *got)
 	}
 }

@@ -28,7 +28,7 @@ type Cache interface {
 // Sessions keeps a client's session with each site in its cache, sealed under the credential's private key.
 // A resumed handshake proves that the server is of that site and takes itself for the node asked for.
 type Sessions struct {
-	// Departures, if set, counts the nodes that have left the cluster. Each knew the ticket keys, so no session outlasts one.
+	// Departures, if set, counts the nodes and master secrets that have left the cluster. Each gave the ticket keys, so no session outlasts one.
 	Departures func() uint32
 
 	trust  *Trust

@@ -38,8 +38,8 @@ func NewTicketKey() TicketKey {
 
 // TicketKeys holds the keys of one site's session tickets, in memory only. The zero value holds none.
 type TicketKeys struct {
-	// Spent, if set, picks out the keys that no longer seal or open any ticket.
-	Spent func(TicketKeyID) bool
+	// Spent, if set, picks out the keys that no longer seal or open any ticket. The secret is nil for a key that is not held.
+	Spent func(id TicketKeyID, secret []byte) bool
 
 	mu   sync.RWMutex
 	held []*heldKey // newest first
@@ -94,14 +94,14 @@ func (k *TicketKeys) sealing() *heldKey {
 	k.mu.RLock()
 	defer k.mu.RUnlock()
 	for _, key := range k.held {
-		if time.Since(key.made) < ticketKeyUse && !k.isSpent(key.id) {
+		if time.Since(key.made) < ticketKeyUse && !k.isSpent(key) {
 			return key
 		}
 	}
 	return nil
 }
 
-func (k *TicketKeys) isSpent(id TicketKeyID) bool { return k.Spent != nil && k.Spent(id) }
+func (k *TicketKeys) isSpent(key *heldKey) bool { return k.Spent != nil && k.Spent(key.id, key.secret) }
 
 func (k *TicketKeys) opening(id TicketKeyID) *heldKey {
 	k.mu.RLock()

@@ -88,14 +88,11 @@ func (t Tickets) open(ticket []byte) (*tls.SessionState, *vault.Identity) {
 		return nil, nil
 	}
 	id := TicketKeyID(binary.BigEndian.Uint64(ticket))
-	if t.Keys.isSpent(id) {
-		return nil, nil
-	}
-	if t.Fetch != nil && !t.Keys.Has(id) {
+	if t.Fetch != nil && !t.Keys.Has(id) && !t.Keys.isSpent(&heldKey{id: id}) {
 		t.Fetch(id)
 	}
 	key := t.Keys.opening(id)
-	if key == nil {
+	if key == nil || t.Keys.isSpent(key) {
 		return nil, nil
 	}
 	plain, err := key.aead.Open(nil, nil, ticket[keyIDBytes:], nil)

@@ -52,7 +52,7 @@ func authority(cert *x509.Certificate, seed [32]byte) (*Authority, error) {
 	if !opens(key, cert) {
 		return nil, fmt.Errorf("the secret does not belong to this cluster's %q certificate", cert.Subject.CommonName)
 	}
-	return &Authority{cert, key}, nil
+	return &Authority{cert: cert, key: key}, nil
 }
 
 func opens(key ed25519.PrivateKey, cert *x509.Certificate) bool {

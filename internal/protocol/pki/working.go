@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"crypto/ed25519"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
@@ -37,7 +38,7 @@ func (t *Trust) NewRenewer(own *Credential, date func() int64) (*Renewer, error)
 	if err != nil {
 		return nil, err
 	}
-	return &Renewer{trust: t, anchor: &Authority{cert, own.Key}, date: date, id: *id}, nil
+	return &Renewer{trust: t, anchor: &Authority{cert: cert, key: own.Key}, date: date, id: *id}, nil
 }
 
 // ServerTLS returns the settings for the connections that the node accepts.
@@ -134,6 +135,9 @@ func checkWorking(working, anchor *x509.Certificate) error {
 	id, err := Identify(working)
 	if err != nil {
 		return err
+	}
+	if key, _ := working.PublicKey.(ed25519.PublicKey); id.Key == string(key) { // up to 0.7.0 it did not name its signer's
+		signer.Key = id.Key
 	}
 	if signer.Expires = id.Expires; !signer.Has(vault.RoleNode) || *id != *signer || id.Expires == 0 {
 		return vault.Errorf(vault.Denied, "a node may certify only itself, and only for a time")

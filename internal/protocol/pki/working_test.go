@@ -39,11 +39,12 @@ func TestANodeRenewsItsKeyAndCertificateAsTheDateMoves(t *testing.T) {
 	for ; a.date < today+3650*day; a.date, b.date = a.date+10*day, b.date+10*day {
 		caller, called, err := meet(server, client)
 		require.NoError(t, err)
-		for _, cert := range []*x509.Certificate{caller, called} {
+		for cert, of := range map[*x509.Certificate]*testNode{caller: b, called: a} {
 			id, err := Identify(cert)
 			require.NoError(t, err)
 			require.InDelta(t, a.date+450*day, id.Expires, 90*day)
-			id.Expires = 0
+			require.Equal(t, string(PublicKey(of.own.Key)), id.Key)
+			id.Expires, id.Key = 0, ""
 			require.Equal(t, aNode, *id)
 			keys[string(cert.RawSubjectPublicKeyInfo)] = true
 		}
@@ -118,7 +119,7 @@ func TestAWorkingCertificateNamesOnlyItsSigner(t *testing.T) {
 	} {
 		signer, err := x509.ParseCertificate(test.signer.Certificate)
 		require.NoError(t, err)
-		chain := issue(t, &Authority{signer, test.signer.Key}, test.id).forTLS()
+		chain := issue(t, &Authority{cert: signer, key: test.signer.Key}, test.id).forTLS()
 		chain.Certificate = append(chain.Certificate, cmp.Or(test.shown, test.signer).Certificate)
 		server, client := c.ServerTLS(own), c.ClientTLS(own)
 		server.Certificates, client.Certificates = []tls.Certificate{*chain}, []tls.Certificate{*chain}
@@ -172,4 +173,20 @@ func TestANodeThatNamesNoProtocolIsRefused(t *testing.T) {
 	oldServer.NextProtos, oldServer.VerifyConnection = nil, nil
 	_, err := handshake(oldServer, c.node(t, 0).ClientTLS())
 	require.ErrorContains(t, err, "upgrade all nodes together")
+}
+
+func TestR32_ACertificateCannotClaimAnotherNodesKey(t *testing.T) {
+	c := newCluster(t, 1)
+	honest, claim := c.node(t, today), aNode
+	claim.Key = string(PublicKey(honest.own.Key))
+	forged := &testNode{own: issue(t, c.root, claim), date: today}
+	id, err := handshake(honest.ServerTLS(), c.ClientTLS(forged.own))
+	require.NoError(t, err)
+	require.Equal(t, string(PublicKey(forged.own.Key)), id.Key)
+
+	forged.Renewer, err = c.NewRenewer(forged.own, func() int64 { return today })
+	require.NoError(t, err)
+	forged.id.Key = claim.Key
+	_, _, err = meet(honest.ServerTLS(), forged.ClientTLS())
+	require.Error(t, err)
 }

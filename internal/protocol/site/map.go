@@ -112,8 +112,10 @@ func (m *Map) NextNode() vault.NodeID {
 	return vault.NodeID(last + 1)
 }
 
-// Departures counts the nodes that have ever been removed or replaced.
-func (m *Map) Departures() uint32 { return uint32(m.NextNode()) - 1 - uint32(len(m.Nodes)) }
+// Departures counts the nodes that have ever been removed or replaced, and the master secrets.
+func (m *Map) Departures() uint32 {
+	return uint32(m.NextNode()) - 1 - uint32(len(m.Nodes)) + m.Generation().GetInForce()
+}
 
 // NodeNamed finds a node by its name.
 func (m *Map) NodeNamed(name string) (*Node, error) {

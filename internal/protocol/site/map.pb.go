@@ -816,7 +816,9 @@ type Credentials struct {
 	// while the cluster runs, and never in a jump, so wrong clocks lock nobody out.
 	Date int64 `protobuf:"varint,1,opt,name=date,proto3" json:"date,omitempty"`
 	// Only as 0.5.0 left them, in order of serial, until they have become records.
-	Revoked       []*Revocation `protobuf:"bytes,2,rep,name=revoked,proto3" json:"revoked,omitempty"`
+	Revoked []*Revocation `protobuf:"bytes,2,rep,name=revoked,proto3" json:"revoked,omitempty"`
+	// Level 4. Absent until the master secret is first changed.
+	Generation    *Generation `protobuf:"bytes,3600,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -865,6 +867,193 @@ func (x *Credentials) GetRevoked() []*Revocation {
 	return nil
 }
 
+func (x *Credentials) GetGeneration() *Generation {
+	if x != nil {
+		return x.Generation
+	}
+	return nil
+}
+
+// Generation is the last rotation of the master secret (R32).
+type Generation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cluster's first secret has the number 0. Nodes are judged by this generation from the start.
+	Number uint32 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	// The generation that judges clients, and seals what is written. It reaches number once every cell has the secret.
+	InForce uint32 `protobuf:"varint,2,opt,name=in_force,json=inForce,proto3" json:"in_force,omitempty"`
+	// No earlier secret opens anything that is stored.
+	Complete bool `protobuf:"varint,3,opt,name=complete,proto3" json:"complete,omitempty"`
+	// The Ed25519 key that signs the nodes whose configs are made later. It also names the generation.
+	Root []byte `protobuf:"bytes,4,opt,name=root,proto3" json:"root,omitempty"`
+	// The sub-keys of all earlier secrets, sealed under this one.
+	Former []byte `protobuf:"bytes,5,opt,name=former,proto3" json:"former,omitempty"`
+	// The nodes that the cluster had, in order of ID.
+	Nodes []*Admission `protobuf:"bytes,6,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// The cluster's date when in_force was raised.
+	Date int64 `protobuf:"varint,7,opt,name=date,proto3" json:"date,omitempty"`
+	// The serials of the credentials from the secrets file that go on, and the origins whose credentials do. Both only grow.
+	Spared        []string `protobuf:"bytes,8,rep,name=spared,proto3" json:"spared,omitempty"`
+	Trusted       []string `protobuf:"bytes,9,rep,name=trusted,proto3" json:"trusted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Generation) Reset() {
+	*x = Generation{}
+	mi := &file_internal_protocol_site_map_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Generation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Generation) ProtoMessage() {}
+
+func (x *Generation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_site_map_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Generation.ProtoReflect.Descriptor instead.
+func (*Generation) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_site_map_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Generation) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Generation) GetInForce() uint32 {
+	if x != nil {
+		return x.InForce
+	}
+	return 0
+}
+
+func (x *Generation) GetComplete() bool {
+	if x != nil {
+		return x.Complete
+	}
+	return false
+}
+
+func (x *Generation) GetRoot() []byte {
+	if x != nil {
+		return x.Root
+	}
+	return nil
+}
+
+func (x *Generation) GetFormer() []byte {
+	if x != nil {
+		return x.Former
+	}
+	return nil
+}
+
+func (x *Generation) GetNodes() []*Admission {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *Generation) GetDate() int64 {
+	if x != nil {
+		return x.Date
+	}
+	return 0
+}
+
+func (x *Generation) GetSpared() []string {
+	if x != nil {
+		return x.Spared
+	}
+	return nil
+}
+
+func (x *Generation) GetTrusted() []string {
+	if x != nil {
+		return x.Trusted
+	}
+	return nil
+}
+
+// Admission lets a node go on with the config that it has.
+type Admission struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	// The Ed25519 key of its config.
+	Key []byte `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	// The master secret, sealed under that key's private half.
+	Envelope      []byte `protobuf:"bytes,3,opt,name=envelope,proto3" json:"envelope,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Admission) Reset() {
+	*x = Admission{}
+	mi := &file_internal_protocol_site_map_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Admission) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Admission) ProtoMessage() {}
+
+func (x *Admission) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_site_map_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Admission.ProtoReflect.Descriptor instead.
+func (*Admission) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_site_map_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Admission) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *Admission) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Admission) GetEnvelope() []byte {
+	if x != nil {
+		return x.Envelope
+	}
+	return nil
+}
+
 type Revocation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A serial, or "n" and the start of a name's SHA-256 in base64.
@@ -885,7 +1074,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_internal_protocol_site_map_proto_msgTypes[9]
+	mi := &file_internal_protocol_site_map_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -897,7 +1086,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_site_map_proto_msgTypes[9]
+	mi := &file_internal_protocol_site_map_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -910,7 +1099,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_site_map_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_site_map_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Revocation) GetSerial() string {
@@ -966,7 +1155,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_internal_protocol_site_map_proto_msgTypes[10]
+	mi := &file_internal_protocol_site_map_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -978,7 +1167,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_site_map_proto_msgTypes[10]
+	mi := &file_internal_protocol_site_map_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -991,7 +1180,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_site_map_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_site_map_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Quota) GetSources() string {
@@ -1084,10 +1273,28 @@ const file_internal_protocol_site_map_proto_rawDesc = "" +
 	"\x06folder\x18\x01 \x01(\tR\x06folder\x12\x12\n" +
 	"\x04turn\x18\x02 \x01(\tR\x04turn\x12\x1d\n" +
 	"\n" +
-	"by_default\x18\x03 \x01(\bR\tbyDefault\"W\n" +
+	"by_default\x18\x03 \x01(\bR\tbyDefault\"\x94\x01\n" +
 	"\vCredentials\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\x03R\x04date\x124\n" +
-	"\arevoked\x18\x02 \x03(\v2\x1a.lockvault.site.RevocationR\arevoked\"\x8f\x02\n" +
+	"\arevoked\x18\x02 \x03(\v2\x1a.lockvault.site.RevocationR\arevoked\x12;\n" +
+	"\n" +
+	"generation\x18\x90\x1c \x01(\v2\x1a.lockvault.site.GenerationR\n" +
+	"generation\"\xfe\x01\n" +
+	"\n" +
+	"Generation\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\rR\x06number\x12\x19\n" +
+	"\bin_force\x18\x02 \x01(\rR\ainForce\x12\x1a\n" +
+	"\bcomplete\x18\x03 \x01(\bR\bcomplete\x12\x12\n" +
+	"\x04root\x18\x04 \x01(\fR\x04root\x12\x16\n" +
+	"\x06former\x18\x05 \x01(\fR\x06former\x12/\n" +
+	"\x05nodes\x18\x06 \x03(\v2\x19.lockvault.site.AdmissionR\x05nodes\x12\x12\n" +
+	"\x04date\x18\a \x01(\x03R\x04date\x12\x16\n" +
+	"\x06spared\x18\b \x03(\tR\x06spared\x12\x18\n" +
+	"\atrusted\x18\t \x03(\tR\atrusted\"M\n" +
+	"\tAdmission\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1a\n" +
+	"\benvelope\x18\x03 \x01(\fR\benvelope\"\x8f\x02\n" +
 	"\n" +
 	"Revocation\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\tR\x06serial\x12\x14\n" +
@@ -1116,7 +1323,7 @@ func file_internal_protocol_site_map_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_site_map_proto_rawDescData
 }
 
-var file_internal_protocol_site_map_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_protocol_site_map_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_protocol_site_map_proto_goTypes = []any{
 	(*Map)(nil),         // 0: lockvault.site.Map
 	(*Lineage)(nil),     // 1: lockvault.site.Lineage
@@ -1127,18 +1334,20 @@ var file_internal_protocol_site_map_proto_goTypes = []any{
 	(*Settings)(nil),    // 6: lockvault.site.Settings
 	(*Tiebreaker)(nil),  // 7: lockvault.site.Tiebreaker
 	(*Credentials)(nil), // 8: lockvault.site.Credentials
-	(*Revocation)(nil),  // 9: lockvault.site.Revocation
-	(*Quota)(nil),       // 10: lockvault.site.Quota
-	nil,                 // 11: lockvault.site.Revocation.MadeAloneEntry
-	(*policy.Set)(nil),  // 12: lockvault.policy.Set
+	(*Generation)(nil),  // 9: lockvault.site.Generation
+	(*Admission)(nil),   // 10: lockvault.site.Admission
+	(*Revocation)(nil),  // 11: lockvault.site.Revocation
+	(*Quota)(nil),       // 12: lockvault.site.Quota
+	nil,                 // 13: lockvault.site.Revocation.MadeAloneEntry
+	(*policy.Set)(nil),  // 14: lockvault.policy.Set
 }
 var file_internal_protocol_site_map_proto_depIdxs = []int32{
 	3,  // 0: lockvault.site.Map.sites:type_name -> lockvault.site.SiteInfo
 	4,  // 1: lockvault.site.Map.cells:type_name -> lockvault.site.Cell
 	5,  // 2: lockvault.site.Map.nodes:type_name -> lockvault.site.Node
 	6,  // 3: lockvault.site.Map.settings:type_name -> lockvault.site.Settings
-	12, // 4: lockvault.site.Map.policies:type_name -> lockvault.policy.Set
-	10, // 5: lockvault.site.Map.quotas:type_name -> lockvault.site.Quota
+	14, // 4: lockvault.site.Map.policies:type_name -> lockvault.policy.Set
+	12, // 5: lockvault.site.Map.quotas:type_name -> lockvault.site.Quota
 	8,  // 6: lockvault.site.Map.credentials:type_name -> lockvault.site.Credentials
 	1,  // 7: lockvault.site.Map.lineage:type_name -> lockvault.site.Lineage
 	2,  // 8: lockvault.site.Lineage.made:type_name -> lockvault.site.Step
@@ -1146,13 +1355,15 @@ var file_internal_protocol_site_map_proto_depIdxs = []int32{
 	2,  // 10: lockvault.site.Lineage.edits:type_name -> lockvault.site.Step
 	5,  // 11: lockvault.site.SiteInfo.replaced:type_name -> lockvault.site.Node
 	7,  // 12: lockvault.site.Settings.tiebreaker:type_name -> lockvault.site.Tiebreaker
-	9,  // 13: lockvault.site.Credentials.revoked:type_name -> lockvault.site.Revocation
-	11, // 14: lockvault.site.Revocation.made_alone:type_name -> lockvault.site.Revocation.MadeAloneEntry
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	11, // 13: lockvault.site.Credentials.revoked:type_name -> lockvault.site.Revocation
+	9,  // 14: lockvault.site.Credentials.generation:type_name -> lockvault.site.Generation
+	10, // 15: lockvault.site.Generation.nodes:type_name -> lockvault.site.Admission
+	13, // 16: lockvault.site.Revocation.made_alone:type_name -> lockvault.site.Revocation.MadeAloneEntry
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_site_map_proto_init() }
@@ -1166,7 +1377,7 @@ func file_internal_protocol_site_map_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_site_map_proto_rawDesc), len(file_internal_protocol_site_map_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

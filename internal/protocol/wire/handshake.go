@@ -61,6 +61,8 @@ func (c *outbound) secure(ctx context.Context) error {
 	}
 	peer, err := identify(c.tls, config.Identify)
 	switch {
+	case errors.Is(err, vault.Unavailable):
+		return c.unreachable(err)
 	case err != nil:
 		return vault.Errorf(vault.Denied, "the certificate of %s is refused: %s", c.remote.address, err.Error())
 	case !peer.Has(vault.RoleNode):

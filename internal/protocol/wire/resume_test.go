@@ -137,7 +137,9 @@ func TestAResumedClientIsWhoItsCertificateSaid(t *testing.T) {
 			return in, nil
 		})
 		id := vault.Identity{Name: "Zoë", Serial: pki.NewSerial(), Roles: vault.RoleSource | vault.RoleAuditor, Source: "db", Expires: 2e9, Made: 7, Recovery: true, Site: 1}
+		id.Generation, id.Proofs = 2, "\x00proofs"
 		user := &visitor{cluster: c, own: c.credential(id)}
+		id.Key = string(pki.PublicKey(user.own.Key))
 		require.NoError(t, user.try(who, "a", 1))
 		require.NoError(t, user.try(who, "a", 1))
 		require.Equal(t, resumed, user.how)
@@ -239,7 +241,7 @@ func TestF191_NoSessionOutlastsTheRemovalOfANode(t *testing.T) {
 		require.NotNil(t, sessions.Resume(2))
 		sessions.Departures = func() uint32 { return 1 }
 		require.Nil(t, sessions.Resume(2), "a client that knows of it offers none")
-		c.ticketKeys[0].Spent = func(pki.TicketKeyID) bool { return true }
+		c.ticketKeys[0].Spent = func(pki.TicketKeyID, []byte) bool { return true }
 		require.Equal(t, full, laptop.visit("b", 2), "and a node takes none")
 	})
 }

@@ -21,7 +21,7 @@ func (s *Service) Confirm(b *catalog.Backup) (wait func(context.Context) error) 
 	opensThere := func(ctx context.Context) bool {
 		got, err := there.Wait(ctx)
 		if err == nil {
-			_, err = Unwrap(&s.Master, b.ID(), got.shards, theirs.GetWrapped())
+			_, err = s.unwrap(b.ID(), got.shards, theirs.GetWrapped())
 		}
 		return err == nil
 	}

@@ -31,7 +31,7 @@ func (s *Service) openEarlier(ctx context.Context, b *catalog.Backup) (vault.Bac
 		if err != nil || got.shards.count() < vault.KeyDataShards {
 			continue
 		}
-		if key, err := Unwrap(&s.Master, b.ID(), got.shards, wrap.Wrapped); err == nil {
+		if key, err := s.unwrap(b.ID(), got.shards, wrap.Wrapped); err == nil {
 			return key, true
 		}
 	}

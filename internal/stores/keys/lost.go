@@ -39,7 +39,7 @@ func (r Reading) here(ctx context.Context) (vault.BackupKey, error) {
 	}
 	found := got.shards.count()
 	if found >= vault.KeyDataShards {
-		return Unwrap(&r.service.Master, r.backup.ID(), got.shards, r.service.wrapIn(r.backup).GetWrapped())
+		return r.service.unwrap(r.backup.ID(), got.shards, r.service.wrapIn(r.backup).GetWrapped())
 	}
 	// A rewrite or an erasure destroys the shards of a record that this replica may still hold.
 	if found+got.silent < vault.KeyDataShards && r.isCurrent(ctx) {

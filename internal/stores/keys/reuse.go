@@ -100,7 +100,7 @@ func (s *Service) searchFound(ctx context.Context, keys []namedKey) ([]*catalog.
 	wraps := make([]*catalog.Wrap, len(keys))
 	for name, one := range found {
 		if i, asked := places[name.backup]; asked && one.shards.count() == vault.KeyShards {
-			wrapped := wrapper(&s.Master, name.backup, &one.shards).Seal(nil, nil, keys[i].key[:], nil)
+			wrapped := s.wrap(&keys[i], &one.shards)
 			wraps[i] = &catalog.Wrap{Secret: name.secret, Nodes: one.holders[:], Wrapped: wrapped}
 		}
 	}

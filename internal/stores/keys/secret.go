@@ -64,7 +64,7 @@ func Unwrap(master *[32]byte, id vault.BackupID, shards Shards, wrapped []byte) 
 	if err := coder().ReconstructData(shards[:]); err != nil {
 		return vault.BackupKey{}, vault.Errorf(vault.Damaged, "key of backup %s: %v", id, err)
 	}
-	key, err := wrapper(master, id, &shards).Open(nil, nil, wrapped, nil)
+	key, err := wrapper(master, id, &shards).Open(nil, nil, wrapped[:min(len(wrapped), sealedKeyBytes)], nil)
 	if err != nil || len(key) != len(vault.BackupKey{}) {
 		return vault.BackupKey{}, vault.Errorf(vault.Damaged, "key of backup %s: its shards and the master secret do not open it", id)
 	}

@@ -19,7 +19,7 @@ func alikeForClients(a, b *site.Map) bool {
 	theirs := func(m *site.Map) *site.Map {
 		m = m.CloneVT()
 		date := m.GetCredentials().GetDate() / clientDateStep
-		m.Version, m.Policies, m.Quotas, m.Credentials = 0, nil, nil, &site.Credentials{Date: date}
+		m.Version, m.Policies, m.Quotas, m.Credentials = 0, nil, nil, &site.Credentials{Date: date, Generation: m.Generation()}
 		m.SealedHolds, m.RivalHolds, m.HoldsRevision, m.Change, m.Lineage = nil, nil, 0, 0, nil
 		return m
 	}

@@ -31,10 +31,15 @@ func (s *Service) SpreadHere(ctx context.Context) error {
 	return s.spreadAt(ctx, s.config.Peers.Self().SiteID())
 }
 
-func (s *Service) spreadAt(ctx context.Context, sites ...vault.Site) error {
-	if logged, err := s.readLog(); err == nil { // after a change to the records, it may list a cell that has just opened
+// TakeLogged takes up the map in this node's log without waiting for Run to.
+func (s *Service) TakeLogged() {
+	if logged, err := s.readLog(); err == nil {
 		s.warn(s.use(logged))
 	}
+}
+
+func (s *Service) spreadAt(ctx context.Context, sites ...vault.Site) error {
+	s.TakeLogged() // after a change to the records, it may list a cell that has just opened
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	var (

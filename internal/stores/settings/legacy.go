@@ -61,7 +61,7 @@ func uniteCredentials(a, b *site.Credentials) *site.Credentials {
 	if a == nil || b == nil {
 		return cmp.Or(a, b)
 	}
-	all := &site.Credentials{Date: max(a.Date, b.Date)}
+	all := &site.Credentials{Date: max(a.Date, b.Date), Generation: a.Generation.Further(b.Generation)}
 	for _, both := range pairs(a.Revoked, b.Revoked, (*site.Revocation).GetSerial) {
 		all.Revoked = append(all.Revoked, both.a.With(both.b))
 	}

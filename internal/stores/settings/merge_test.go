@@ -213,7 +213,7 @@ func TestALineageIsBoundedAndStillCoversItsAncestors(t *testing.T) {
 
 // A field that merge does not know would be dropped when histories meet.
 func TestMergeKnowsEveryFieldOfTheMap(t *testing.T) {
-	for count, m := range map[int]proto.Message{15: new(site.Map), 2: new(site.Credentials), 6: new(site.Revocation)} {
+	for count, m := range map[int]proto.Message{15: new(site.Map), 3: new(site.Credentials), 6: new(site.Revocation)} {
 		require.Equal(t, count, m.ProtoReflect().Descriptor().Fields().Len(), "give the new field of %T a rule in merge.go", m)
 	}
 }

@@ -1,4 +1,4 @@
-package config
+package keyring
 
 import (
 	"crypto/hmac"
@@ -12,7 +12,11 @@ import (
 // secret would otherwise go unnoticed until data could not be read.
 type Secret [32]byte
 
-const checksumBytes = 4
+const (
+	checksumBytes = 4
+	// TextBytes is the length of a secret as text.
+	TextBytes = 2 * (len(Secret{}) + checksumBytes)
+)
 
 // NewSecret draws a secret.
 func NewSecret() (s Secret) {

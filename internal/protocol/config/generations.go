@@ -1,0 +1,130 @@
+package config
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/keyring"
+	"github.com/lockvault/lockvault/internal/protocol/pki"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+)
+
+// While a rotation is under way the file cannot know how far the cluster has come.
+// So all that is made from it then is good under both secrets (R32).
+
+// Generation is a master secret, and the root key that was drawn with it. No node ever has the latter.
+type Generation struct {
+	RootKey      Secret `json:"root_key"`
+	MasterSecret Secret `json:"master_secret"`
+}
+
+// Former is what is kept of a generation whose master secret has left the file. Disks from
+// before a rotation then still open, and a client that has missed it still knows new nodes.
+type Former struct {
+	Root Secret `json:"root"`
+	keyring.Keys
+}
+
+func newGeneration() Generation { return Generation{RootKey: NewSecret(), MasterSecret: NewSecret()} }
+
+// DrawNext adds the next generation, unless the file has one. Save the file before any node hears of it.
+func (c *Cluster) DrawNext() error {
+	if len(c.Former) >= keyring.MaxGeneration {
+		return vault.Errorf(vault.Invalid, "the master secret has been changed %d times, which is the limit", len(c.Former))
+	}
+	if c.Next == nil {
+		c.Next = new(newGeneration())
+	}
+	return nil
+}
+
+// DropOld makes the next generation the only one. The rotation must be complete.
+func (c *Cluster) DropOld() {
+	c.Former = append(c.Former, Former{c.RootKey, c.MasterSecret.Keys()})
+	c.Generation, c.Next = *c.Next, nil
+}
+
+// Newest returns the file's last generation, and the sub-keys of all before it.
+func (c *Cluster) Newest() (newest Generation, former []keyring.Keys) {
+	for _, f := range c.Former {
+		former = append(former, f.Keys)
+	}
+	if c.Next == nil {
+		return c.Generation, former
+	}
+	return *c.Next, append(former, c.MasterSecret.Keys())
+}
+
+// CheckCurrent refuses a file that is of another cluster than a map, or lacks its master secret.
+func (c *Cluster) CheckCurrent(m *site.Map) error {
+	if !bytes.Equal(c.Map.ClusterId, m.ClusterId) {
+		return vault.Errorf(vault.Invalid, "the secrets and the config are of different clusters")
+	}
+	g, roots := m.Generation(), c.roots()
+	if n := int(g.GetNumber()); n > 0 && (n >= len(roots) || !bytes.Equal(roots[n].Root(), g.Root)) {
+		return vault.Errorf(vault.Invalid, "these secrets are out of date: use the copy that the last lockvault secret rotate wrote, or if that is lost see its --from-node")
+	}
+	return nil
+}
+
+// Adopt brings a file that is out of date up to a map's master secret, which a node's config opens.
+// No node has the root keys that were missed, so the file makes no working node's config until it has been rotated.
+func (c *Cluster) Adopt(m *site.Map, node *Node) error {
+	secret, former, err := keyring.SecretOf(m.Generation(), node.MasterSecret, node.ID, node.Credential.Key)
+	if err != nil || len(former) == 0 || former[0] != c.lasting() {
+		return vault.Errorf(vault.Invalid, "the config of %s does not open this cluster's master secret: give the one that the node runs with", node.Self().Name)
+	}
+	roots := c.roots()[:len(c.Former)+1]
+	if c.Next != nil && slices.Contains(former, c.Next.MasterSecret.Keys()) { // it has been used and replaced since
+		roots, c.Next = c.roots(), nil
+	}
+	c.Former, c.Generation = nil, Generation{RootKey: NewSecret(), MasterSecret: secret}
+	for i, keys := range former {
+		if i == len(roots) {
+			roots = append(roots, NewSecret())
+		}
+		c.Former = append(c.Former, Former{roots[i], keys})
+	}
+	return nil
+}
+
+func (c *Cluster) lasting() keyring.Keys {
+	if len(c.Former) > 0 {
+		return c.Former[0].Keys
+	}
+	return c.MasterSecret.Keys()
+}
+
+// roots returns the root keys by generation.
+func (c *Cluster) roots() (roots []Secret) {
+	for _, f := range c.Former {
+		roots = append(roots, f.Root)
+	}
+	if roots = append(roots, c.RootKey); c.Next != nil {
+		roots = append(roots, c.Next.RootKey)
+	}
+	return roots
+}
+
+func (c *Cluster) root() (*pki.Authority, error) {
+	roots := c.roots()
+	root, err := c.Trust.Root(roots[0])
+	if err != nil {
+		return nil, err
+	}
+	return root.Proving(func(id *vault.Identity) { keyring.ProveNode(id, roots[1:]) }), nil
+}
+
+func (c *Cluster) issuer() (*pki.Authority, error) {
+	issuer, err := c.Trust.Issuer(c.lasting().Issuer)
+	if err != nil {
+		return nil, err
+	}
+	return issuer.Proving(func(id *vault.Identity) {
+		for i, g := range slices.DeleteFunc([]*Generation{&c.Generation, c.Next}, func(g *Generation) bool { return g == nil }) {
+			keys := g.MasterSecret.Keys()
+			keys.ProveClient(id, uint32(len(c.Former)+i))
+		}
+	}), nil
+}
