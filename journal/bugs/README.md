@@ -312,7 +312,7 @@ A state that says "known limit" is in [the promises](../../docs/promises.md#know
 | V9 | [The manual promised backups with any six of twelve nodes down](V9-manual-promised-six-of-twelve.md) | Fixed |
 | V10 | [Some faults stall backups for longer than the two seconds that are promised](V10-backups-stall-past-two-seconds.md) | Partly fixed |
 | V12 | [In an outage the dashboard and the report left out holds and parked backups](V12-dashboard-says-none-in-an-outage.md) | Fixed |
-| Y2 | [Whoever has copied the secrets file keeps their access for ever](Y2-master-secret-cannot-be-changed.md) | Open |
+| Y2 | [Whoever had copied the secrets file kept their access for ever](Y2-master-secret-cannot-be-changed.md) | Fixed in 0.8.0 |
 | Y3 | [Without a quota, one machine can fill the cluster with locked data](Y3-no-default-quota.md) | Partly fixed in 0.8.0 |
 | Y9 | [A wide pack that both logs had forgotten was recorded as 4+2](Y9-forgotten-wide-pack-recorded-narrow.md) | Fixed |
 | Y11 | [A parked backup was listed after another source's newer one](Y11-parked-row-after-a-newer-one.md) | Fixed |
