@@ -140,7 +140,7 @@ func (s *Service) RecordKey(ctx context.Context, caller *vault.Identity) error {
 	return vault.NoEffect(s.log(ctx, nil, bothSites, r))
 }
 
-// ListKept records the certificates that outlast the rotation which a ring is bringing in. Every cell must have stopped signing.
+// ListKept records the certificates that outlast a ring's last rotation. Every cell must have stopped signing under the secret before.
 func (s *Service) ListKept(ctx context.Context, ring *keyring.Ring) error {
 	census, err := s.TakeCensus(ctx, ring)
 	if err != nil {
@@ -176,6 +176,17 @@ func (s *Service) ListKept(ctx context.Context, ring *keyring.Ring) error {
 		}
 	}
 	return nil
+}
+
+// LacksKept reports whether this node lacks any of the list of the generation in force.
+func (s *Service) LacksKept() bool {
+	inForce := s.config.Keyring().InForce()
+	for part := 0; inForce > 0 && part <= math.MaxUint8; part++ {
+		if !records.Get(s.config.Revocations.Records(), record.KeptCredentials, keptKey(inForce, byte(part))).Exists() {
+			return true
+		}
+	}
+	return false
 }
 
 // DropKept removes the lists of the generations before one that is in force everywhere.

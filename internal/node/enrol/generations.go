@@ -40,7 +40,8 @@ func (s *Service) isKept(ring *keyring.Ring, holder keyring.Holder) (bool, error
 	mark := ring.Current().Mark(holder)
 	part := records.Get(s.config.Revocations.Records(), record.KeptCredentials, keptKey(ring.InForce(), partOf(mark)))
 	if !part.Exists() {
-		return false, vault.Errorf(vault.Unavailable, "%s has yet to hear which credentials outlast the old master secret", s.config.Peers.Self().Name)
+		return false, vault.Errorf(vault.Unavailable, "%s has yet to hear which credentials outlast the old master secret: "+
+			"on disks from before it was changed that needs both sites, so until then use a credential from the secrets file", s.config.Peers.Self().Name)
 	}
 	return slices.ContainsFunc(part.Values(), func(value []byte) bool {
 		count := (len(value) - 1) / markBytes

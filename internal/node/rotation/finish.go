@@ -38,7 +38,7 @@ var (
 // finish is the leader's job. It waits for a new map while no rotation is under way.
 func (s *service) finish(ctx context.Context, _ uint64) {
 	for {
-		for warned := ""; s.Keyring().Generation.Unfinished() && ctx.Err() == nil; {
+		for warned := ""; (s.Keyring().Generation.Unfinished() || s.Credentials.LacksKept()) && ctx.Err() == nil; {
 			err := s.step(ctx, s.Keyring())
 			if err == nil {
 				continue
@@ -68,10 +68,26 @@ func (s *service) resealOnce(ctx context.Context, _ uint64) {
 func (s *service) step(ctx context.Context, ring *keyring.Ring) error {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	if ring.Generation.Changing() {
+	switch {
+	case ring.Generation.Changing():
 		return s.bringIntoForce(ctx, ring)
+	case s.Credentials.LacksKept():
+		return s.listKeptAgain(ctx, ring)
+	case ring.Generation.Unfinished():
+		return s.complete(ctx, ring)
 	}
-	return s.complete(ctx, ring)
+	return nil
+}
+
+// listKeptAgain is for disks from before a rotation, whose nodes have learnt of it only from their configs.
+func (s *service) listKeptAgain(ctx context.Context, ring *keyring.Ring) error {
+	if err := s.Settings.ConfirmAtBothSites(ctx); err != nil || !s.Credentials.LacksKept() {
+		return err
+	}
+	if err := s.Credentials.ListKept(ctx, ring); err != nil {
+		return err
+	}
+	return s.spread(ctx)
 }
 
 func (s *service) bringIntoForce(ctx context.Context, ring *keyring.Ring) error {

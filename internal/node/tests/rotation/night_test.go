@@ -259,3 +259,26 @@ func TestR32_TheNewFileAndOneSitesDisksAreEnough(t *testing.T) {
 		}
 	})
 }
+
+func TestR32_DisksFromBeforeARotationKeepTheSameCredentialsUnderNewConfigs(t *testing.T) {
+	inHospital(t, 1, func(t *testing.T, h *hospital) {
+		old, pc := h.copyFile(), h.enrolled(h.admin, machine("pc"))
+		mole := h.enrolled(h.forge(old, vault.Identity{Name: "thief", Roles: vault.RoleAdmin}), machine("mole"))
+		h.backUp(pc, "pc", 1)
+		images := h.CopyDisks(h.Machines)
+		require.NoError(t, h.rotate(h.Ctx, client.RotateOptions{}))
+
+		h.Halt(h.Machines)
+		for i, m := range h.Machines {
+			again, err := h.Secrets.Node(m.Config.ID, "/data")
+			require.NoError(t, err)
+			m.Config, m.Disk = again, images[i]
+		}
+		h.Boot(h.Machines)
+		h.Healthy()
+		h.Await("the machine is let in", func() bool { return h.ListAs(pc) == nil })
+		require.ErrorIs(t, h.ListAs(mole), client.Denied)
+		h.Await("the old wraps are gone again", func() bool { return h.opened(old.MasterSecret, nil) == 0 })
+		h.restoresFromEachSiteAlone()
+	})
+}
