@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/base/cores"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/human"
 )
@@ -237,6 +238,9 @@ func (j *backupJSON) setCounts(c client.Counts) {
 
 func (a *app) backup(ctx context.Context, f *backupFlags, args []string) error {
 	defer limitMemory()() // before the heap is large enough for a first collection
+	if a.ownsProcess {
+		cores.Spare()
+	}
 	input, err := a.backupInput(f, args)
 	if err != nil {
 		return err

@@ -8,6 +8,9 @@ import (
 
 // commands lists the top-level commands under their headings in the help.
 func (a *app) commands() []commandGroup {
+	if len(a.args) > 0 && a.args[0] == "backup" { // every machine runs it each night, and declaring the rest takes a millisecond
+		return []commandGroup{{"Backing up:", []*cobra.Command{a.backupCommand()}}}
+	}
 	return []commandGroup{
 		{"Backing up and restoring:", []*cobra.Command{
 			a.backupCommand(),

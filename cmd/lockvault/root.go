@@ -19,6 +19,7 @@ type app struct {
 	args           []string // as typed, without the program's name
 	stdin          io.Reader
 	stdout, stderr io.Writer
+	ownsProcess    bool // nothing runs beside the command, or after it
 
 	client *client.Client // once connect has made it
 	// advise, if set, says what else the user can do after the command has failed.

@@ -21,6 +21,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lockvault/lockvault/internal/base/cores"
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/cache"
@@ -213,6 +214,9 @@ func (r *run) attempt(ctx context.Context) (result *Result, err error) {
 	r.startReview()
 	if r.parent = newParent(r, r.begun); r.review != nil {
 		r.expectMounts()
+	}
+	if !r.small || !r.parent.isSmall() {
+		cores.Need()
 	}
 	r.unread.parentRoot = r.begun.ParentManifest.GetRoot()
 	r.sender.init(r)

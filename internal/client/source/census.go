@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lockvault/lockvault/internal/base/cores"
 	"github.com/lockvault/lockvault/internal/formats/tree"
 )
 
@@ -19,13 +20,16 @@ import (
 type census struct {
 	seed     maphash.Seed
 	anyInode bool
-	entries  []counted // by their places
+	entries  []counted // in the walk's order
 	folders  map[string]*countedFolder
+	// The walk has met all entries before next, and then the places in others. On a disk at rest there are none.
+	next   int
+	others []uint64
 }
 
 // counted holds two hashes of a file or folder.
 type counted struct {
-	place uint64 // its path and inode, and placeMet
+	place uint64 // its path and inode
 	looks uint64 // its kind, size and modification time
 	in    *countedFolder
 }
@@ -36,8 +40,8 @@ type countedFolder struct {
 	seenUntil int64
 }
 
-// placeMet is set in a place that the walk has met.
-const placeMet = 1
+// One core lists fewer than manyEntries in less time than a backup waits for the cluster.
+const manyEntries = 16 << 10
 
 // Walk takes the census, and then walks a tree that shows the review's disk. If no folder changed
 // meanwhile, nothing can have moved past the census, and its nodes stand for the walk's. That spares listing the disk twice.
@@ -82,9 +86,7 @@ func (d *Disk) stoodStill(listed []*Node, since time.Time) bool {
 // A snapshot needs no census, and a further attempt goes by the first one's.
 func (r *Review) takeCensus(ctx context.Context) (listed []*Node) {
 	d := r.disk
-	for i := range d.census.entries {
-		d.census.entries[i].place &^= placeMet
-	}
+	d.census.next, d.census.others = 0, nil
 	for _, folder := range d.census.folders {
 		folder.seenUntil = 0
 	}
@@ -106,6 +108,9 @@ func (r *Review) takeCensus(ctx context.Context) (listed []*Node) {
 		} else {
 			listed = append(listed, n)
 		}
+		if nodes == manyEntries {
+			cores.Need()
+		}
 		if len(c.entries)%namesAtOnce == 0 {
 			Pulse(ctx)
 		}
@@ -114,7 +119,6 @@ func (r *Review) takeCensus(ctx context.Context) (listed []*Node) {
 	if err != nil { // the walk meets that error too
 		return nil
 	}
-	slices.SortFunc(c.entries, func(a, b counted) int { return cmp.Compare(a.place, b.place) })
 	d.census = c
 	return listed
 }
@@ -124,7 +128,7 @@ func (c *census) placeOf(n *Node) uint64 {
 	if !c.anyInode {
 		parts[1] = n.Inode
 	}
-	return maphash.Comparable(c.seed, parts) &^ placeMet
+	return maphash.Comparable(c.seed, parts)
 }
 
 func (c *census) looksOf(n *Node) uint64 {
@@ -153,11 +157,10 @@ func (c *census) meet(n *Node, vanished bool) {
 	if folder := c.folders[n.Path]; folder != nil {
 		folder.seenUntil = n.listed
 	}
-	at, found := slices.BinarySearchFunc(c.entries, c.placeOf(n), func(e counted, place uint64) int {
-		return cmp.Compare(e.place&^placeMet, place)
-	})
-	if found {
-		c.entries[at].place |= placeMet
+	if place := c.placeOf(n); c.next < len(c.entries) && c.entries[c.next].place == place {
+		c.next++
+	} else {
+		c.others = append(c.others, place)
 	}
 }
 
@@ -188,8 +191,9 @@ func (c *census) departureFrom(d *Disk, own *countedFolder) (left departure) {
 // unmet follows the walk. It returns a test of whether a new node may be the moved copy of one that the walk did not meet.
 func (c *census) unmet(d *Disk) func(n *Node, born time.Time) bool {
 	byFolder, byLooks := map[*countedFolder]*departure{}, map[uint64][]*departure{}
-	for _, e := range c.entries {
-		if e.place&placeMet != 0 || e.in == nil {
+	slices.Sort(c.others)
+	for _, e := range c.entries[c.next:] {
+		if _, met := slices.BinarySearch(c.others, e.place); met || e.in == nil {
 			continue
 		}
 		if byFolder[e.in] == nil {

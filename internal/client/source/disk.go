@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/lockvault/lockvault/internal/base/cores"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/tree"
 	"github.com/lockvault/lockvault/internal/protocol/api"
@@ -273,7 +274,7 @@ func (d *Disk) Close() {
 }
 
 // Workers implements Tree.
-func (d *Disk) Workers() int { return min(max(runtime.GOMAXPROCS(0), minWorkers), maxWorkers) }
+func (d *Disk) Workers() int { return min(max(cores.Count(), minWorkers), maxWorkers) }
 
 // Root implements Tree.
 func (d *Disk) Root() (Node, error) {

@@ -8,22 +8,23 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
-	"regexp"
 	"slices"
 	"strconv"
+
+	"github.com/lockvault/lockvault/internal/base/lazyregexp"
 )
 
 const timelineDigits, segmentDigits = 8, 24
 
-var segmentFile = regexp.MustCompile(`^[0-9A-F]{24}(\.|$)`)
+var segmentFile = lazyregexp.New(`^[0-9A-F]{24}(\.|$)`)
 
 // IsSegment reports whether a name is that of a whole segment.
-func IsSegment(name string) bool { return len(name) == segmentDigits && segmentFile.MatchString(name) }
+func IsSegment(name string) bool { return len(name) == segmentDigits && segmentFile().MatchString(name) }
 
-var historyFile = regexp.MustCompile(`^[0-9A-F]{8}\.history$`)
+var historyFile = lazyregexp.New(`^[0-9A-F]{8}\.history$`)
 
 // IsHistory reports whether a name is that of a timeline's history file.
-func IsHistory(name string) bool { return historyFile.MatchString(name) }
+func IsHistory(name string) bool { return historyFile().MatchString(name) }
 
 func timelineOf(name string) string { return name[:timelineDigits] }
 
@@ -104,7 +105,7 @@ func (a Archive) After(missing string) (next Sequel, _ error) {
 		switch {
 		case IsHistory(name) && timelineOf(name) > timelineOf(missing):
 			histories = append(histories, name)
-		case !segmentFile.MatchString(name):
+		case !segmentFile().MatchString(name):
 		case name == missing+".partial":
 			next.Partial = name
 		case timelineOf(name) == timelineOf(missing) && placeOf(name) > placeOf(missing):

@@ -3,11 +3,12 @@ package policy
 import (
 	"bytes"
 	"encoding/binary"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/lockvault/lockvault/internal/base/lazyregexp"
 )
 
 // Scripts put the date in the names of their dumps and folders. This file finds it, so that such backups form one series.
@@ -22,18 +23,18 @@ const startSlack = 10 * time.Second
 const timeOfDay = `([-_.T ]?(?:[01]\d|2[0-3])[-:.]?[0-5]\d(?:[-:.]?[0-5]\d)?)(\D|$)`
 
 // dateInName matches 2027-01-08 or 20270108, with any time of day that follows.
-var dateInName = regexp.MustCompile(`(2\d{3})[-_.]?(\d\d)[-_.]?(\d\d)(?:` + timeOfDay + `)?`)
+var dateInName = lazyregexp.New(`(2\d{3})[-_.]?(\d\d)[-_.]?(\d\d)(?:` + timeOfDay + `)?`)
 
 var (
-	notDigits    = regexp.MustCompile(`\D`)
-	inThreeParts = regexp.MustCompile(`\d\d[-.]\d\d[-.]\d\d$`)
+	notDigits    = lazyregexp.New(`\D`)
+	inThreeParts = lazyregexp.New(`\d\d[-.]\d\d[-.]\d\d$`)
 	unixEpoch    = time.Unix(0, 0).UTC()
 )
 
 // isStart reports whether the digits after a date name the run's own start. They are then most likely a time of day,
 // though a ward's number or a port may be equal to it.
 func isStart(date time.Time, written string, started time.Time) bool {
-	named := date.Format("20060102") + notDigits.ReplaceAllString(written, "")
+	named := date.Format("20060102") + notDigits().ReplaceAllString(written, "")
 	for _, clock := range []time.Time{started, started.UTC()} {
 		earliest, latest := clock.Add(-startSlack).Format("20060102150405"), clock.Format("20060102150405")
 		if earliest[:len(named)] <= named && named <= latest[:len(named)] {
@@ -59,7 +60,7 @@ func StrandName(paths [][]byte, now, started time.Time) []byte {
 
 // isSurelyTime accepts the run's start if that is written in three parts, such as 23-30-05. No port or ward is likely to be that.
 func isSurelyTime(date time.Time, digits string, started time.Time) bool {
-	return isMarkedAsTime(digits) || inThreeParts.MatchString(digits) && isStart(date, digits, started)
+	return isMarkedAsTime(digits) || inThreeParts().MatchString(digits) && isStart(date, digits, started)
 }
 
 func isMarkedAsTime(digits string) bool { return strings.ContainsAny(digits, "T:") }
@@ -67,7 +68,7 @@ func isMarkedAsTime(digits string) bool { return strings.ContainsAny(digits, "T:
 // NamedDay returns the earliest date that SeriesName leaves out, in days since 1970, or 0 if there is none.
 func NamedDay(paths [][]byte, now time.Time) (earliest uint32) {
 	for _, path := range paths {
-		for _, groups := range dateInName.FindAllSubmatch(path, -1) {
+		for _, groups := range dateInName().FindAllSubmatch(path, -1) {
 			date, isOwn := ownDate(groups, now)
 			if days := uint32(date.Sub(unixEpoch) / day); isOwn && (earliest == 0 || days < earliest) {
 				earliest = days
@@ -86,8 +87,8 @@ func ownDate(groups [][]byte, now time.Time) (time.Time, bool) {
 func undatedName(paths [][]byte, now time.Time, isTime func(date time.Time, digits string) bool) (name []byte) {
 	undated := make([][]byte, len(paths))
 	for i, path := range paths {
-		undated[i] = dateInName.ReplaceAllFunc(path, func(found []byte) []byte {
-			groups := dateInName.FindSubmatch(found)
+		undated[i] = dateInName().ReplaceAllFunc(path, func(found []byte) []byte {
+			groups := dateInName().FindSubmatch(found)
 			date, isOwn := ownDate(groups, now)
 			if !isOwn {
 				return found
@@ -107,17 +108,17 @@ func undatedName(paths [][]byte, now time.Time, isTime func(date time.Time, digi
 }
 
 // generated matches a count of seconds since 1970, as from "date +%s", or a name from mktemp.
-var generated = regexp.MustCompile(`(?:^|\D)(\d{10})(?:\D|$)|(?:^|/)(tmp\.[0-9A-Za-z]{10})$`)
+var generated = lazyregexp.New(`(?:^|\D)(\d{10})(?:\D|$)|(?:^|/)(tmp\.[0-9A-Za-z]{10})$`)
 
 // ChangingPart returns a part of a path that is likely to differ in each run, and that policies do not ignore. It may be nil.
 func ChangingPart(path []byte, started time.Time) []byte {
-	for _, groups := range dateInName.FindAllSubmatch(path, -1) {
+	for _, groups := range dateInName().FindAllSubmatch(path, -1) {
 		date, isOwn := ownDate(groups, started)
-		if digits := groups[4]; isOwn && len(notDigits.ReplaceAll(digits, nil)) == len("233005") && !isSurelyTime(date, string(digits), started) {
+		if digits := groups[4]; isOwn && len(notDigits().ReplaceAll(digits, nil)) == len("233005") && !isSurelyTime(date, string(digits), started) {
 			return bytes.TrimLeft(digits, "-_. ")
 		}
 	}
-	for _, groups := range generated.FindAllSubmatch(path, -1) {
+	for _, groups := range generated().FindAllSubmatch(path, -1) {
 		if seconds, err := strconv.ParseInt(string(groups[1]), 10, 64); err == nil && started.Sub(time.Unix(seconds, 0)).Abs() <= dateSlack {
 			return groups[1]
 		}

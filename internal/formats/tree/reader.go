@@ -63,6 +63,11 @@ func (r *Reader) Next() (*Entry, error) {
 	return &r.leaf.entries[r.next-1], nil
 }
 
+// HasMoreLeaves reports whether the tree has more than so many, as far as its root shows. It follows a call of Next.
+func (r *Reader) HasMoreLeaves(than int) bool {
+	return r.top != nil && (r.top.level > 1 || len(r.top.children) > than)
+}
+
 // Seek moves, either way, to the first entry whose path is not before path.
 func (r *Reader) Seek(path string) error {
 	if r.err == nil || errors.Is(r.err, io.EOF) {

@@ -1,11 +1,11 @@
 package cases
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 	"unicode"
 
+	"github.com/lockvault/lockvault/internal/base/lazyregexp"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
@@ -17,12 +17,12 @@ type hiddenNames []string
 const globMarks = `[]{}\`
 
 var (
-	globMark = regexp.MustCompile(`[\[\]{}\\]`)
-	notStar  = regexp.MustCompile(`[^*]`)
+	globMark = lazyregexp.New(`[\[\]{}\\]`)
+	notStar  = lazyregexp.New(`[^*]`)
 	// globToken is an escaped letter, a class or a letter.
-	globToken = regexp.MustCompile(`(?s)\\.|\[[!^]?\]?(?:\\.|[^\]\\])*\]|.`)
+	globToken = lazyregexp.New(`(?s)\\.|\[[!^]?\]?(?:\\.|[^\]\\])*\]|.`)
 	// globStart says how a pattern is read, and names nothing.
-	globStart = regexp.MustCompile(`^(?:\./|[A-Za-z]:/)?`)
+	globStart = lazyregexp.New(`^(?:\./|[A-Za-z]:/)?`)
 )
 
 func (h hiddenNames) standIn(text string) bool {
@@ -47,7 +47,7 @@ func (h hiddenNames) patterns(text string) []string {
 
 // wider returns patterns that show no name, and together match all that one does.
 func (h hiddenNames) wider(text string) []string {
-	start := globStart.FindString(text)
+	start := globStart().FindString(text)
 	text = text[len(start):]
 	glob := h.glob(text)
 	switch {
@@ -63,7 +63,7 @@ func (h hiddenNames) wider(text string) []string {
 func (h hiddenNames) glob(text string) string {
 	var out, stretch strings.Builder
 	depth := 0
-	for _, token := range globToken.FindAllString(text, -1) {
+	for _, token := range globToken().FindAllString(text, -1) {
 		switch {
 		case token == "{":
 			depth++
@@ -83,7 +83,7 @@ func (h hiddenNames) glob(text string) string {
 func (h hiddenNames) literal(path string) string {
 	parts := strings.Split(path, "/")
 	for i, part := range parts {
-		parts[i] = globMark.ReplaceAllString(h.stretch(part), "?")
+		parts[i] = globMark().ReplaceAllString(h.stretch(part), "?")
 	}
 	return strings.Join(parts, "/")
 }
@@ -115,7 +115,7 @@ func (h hiddenNames) stretch(text string) string {
 			text = before + strings.Repeat("?", len(name)) + after
 		}
 	}
-	return notStar.ReplaceAllString(text, "?")
+	return notStar().ReplaceAllString(text, "?")
 }
 
 // isASCII is false for a text that may have several spellings, of different lengths.

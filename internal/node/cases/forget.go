@@ -5,12 +5,13 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/lockvault/lockvault/internal/base/lazyregexp"
 	"github.com/lockvault/lockvault/internal/formats/tree"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
 // stagingName matches a restore's hidden folder. Any other name that stands in it does so by chance.
-var stagingName = regexp.MustCompile("^" + regexp.QuoteMeta(tree.StagingMark) + "[0-9a-f]{32}-[0-9a-f]+$")
+var stagingName = lazyregexp.New("^" + regexp.QuoteMeta(tree.StagingMark) + "[0-9a-f]{32}-[0-9a-f]+$")
 
 // maxCopyBytes is just under the gateway's limit for a manifest. Blurred patterns may be longer than their originals.
 const maxCopyBytes = 64<<10 - 512
@@ -88,7 +89,7 @@ func blurred(c *api.Coverage, paths, named []string) *api.Coverage {
 	for _, path := range c.LeftOut {
 		parts := strings.Split(string(path), "/")
 		at, name := slices.IndexFunc(parts, names.standIn), parts[len(parts)-1]
-		if at >= 0 && stagingName.MatchString(name) && !slices.Contains(names, name) {
+		if at >= 0 && stagingName().MatchString(name) && !slices.Contains(names, name) {
 			// A restore refuses to resume from a backup of its own unfinished work, which it knows by this name at any depth.
 			kept.LeftOut = append(kept.LeftOut, []byte(strings.Join(append(parts[:at:at], name), "/")))
 			if at == len(parts)-1 {

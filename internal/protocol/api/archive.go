@@ -3,9 +3,9 @@ package api
 import (
 	"crypto/sha256"
 	"fmt"
-	"regexp"
 	"strings"
 
+	"github.com/lockvault/lockvault/internal/base/lazyregexp"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
@@ -37,11 +37,11 @@ var (
 	AskToDate = wire.NewMethod[Past, Empty]("backup.date", Custodians, wire.Ordinary)
 )
 
-var archiveName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
+var archiveName = lazyregexp.New(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
 
 // CheckArchiveName refuses what cannot be an archive's name.
 func CheckArchiveName(name string) error {
-	if !archiveName.MatchString(name) {
+	if !archiveName().MatchString(name) {
 		return vault.Errorf(vault.Invalid, "%.80q cannot name an archive: use up to 64 letters, digits, dots, hyphens and underscores", name)
 	}
 	return nil

@@ -1,9 +1,10 @@
 package human
 
 import (
-	"regexp"
 	"strings"
 	"time"
+
+	"github.com/lockvault/lockvault/internal/base/lazyregexp"
 )
 
 // Hours are the same part of every day, such as 20:00-06:00. They are read in the zone of the time that
@@ -12,11 +13,11 @@ type Hours struct{ opens, closes time.Time } // only their times of day count
 
 const clockLayout = "15:04"
 
-var hoursForm = regexp.MustCompile(`^(\d\d?:\d\d)\s*(?:[-–—]|to)\s*(\d\d?:\d\d)$`)
+var hoursForm = lazyregexp.New(`^(\d\d?:\d\d)\s*(?:[-–—]|to)\s*(\d\d?:\d\d)$`)
 
 // ParseHours reads what String prints.
 func ParseHours(text string) (_ Hours, ok bool) {
-	parts := hoursForm.FindStringSubmatch(strings.ReplaceAll(strings.TrimSpace(text), "24:00", "00:00"))
+	parts := hoursForm().FindStringSubmatch(strings.ReplaceAll(strings.TrimSpace(text), "24:00", "00:00"))
 	if parts == nil {
 		return Hours{}, false
 	}

@@ -4,13 +4,13 @@ package jobfile
 import (
 	"cmp"
 	"errors"
-	"regexp"
 	"slices"
 	"strings"
 	"unicode/utf8"
 
 	"go.yaml.in/yaml/v3"
 
+	"github.com/lockvault/lockvault/internal/base/lazyregexp"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/policy"
 	"github.com/lockvault/lockvault/internal/protocol/api"
@@ -38,10 +38,10 @@ func parse(name string, raw []byte) (*api.Job, error) {
 	var terms Terms
 	var days []string
 	err = planfile.Fields(top, map[string]func(*yaml.Node) error{
-		"sources": list(&j.Sources, severalSources, checkTypedSource),
-		"paths":   list(&j.Paths, severalPaths, checkTypedPath), "image": text(&j.Image, checkTypedPath),
+		"sources": list(&j.Sources, severalSources(), checkTypedSource),
+		"paths":   list(&j.Paths, severalPaths(), checkTypedPath), "image": text(&j.Image, checkTypedPath),
 		"command": text(&j.Command, checkName), "file": text(&j.File, checkName),
-		"exclude":        list(&j.Exclude, severalPatterns, func(string) error { return nil }),
+		"exclude":        list(&j.Exclude, severalPatterns(), func(string) error { return nil }),
 		"exclude-caches": planfile.Switch(&j.ExcludeCaches), "one-file-system": planfile.Switch(&j.OneFileSystem),
 		"window": text(&j.Window, terms.setWindow), "rate": text(&j.Rate, terms.Rate.Set),
 		"keep": text(&j.Keep, terms.Keep.Set), "lock": text(&j.Lock, terms.Lock.Set),
@@ -116,22 +116,22 @@ func checkShape(j *api.Job) error {
 
 var (
 	// A plain name cannot lead out of the folder of commands, on any system. Counting its length here would cost megabytes at each start.
-	plainName = regexp.MustCompile(`^[\pL\pN][\pL\pN._-]*$`)
+	plainName = lazyregexp.New(`^[\pL\pN][\pL\pN._-]*$`)
 	// The machine's system may not be the operator's.
-	absolutePath = regexp.MustCompile(`^(/|[A-Za-z]:[\\/])`)
+	absolutePath = lazyregexp.New(`^(/|[A-Za-z]:[\\/])`)
 )
 
 const maxNameLetters = 64
 
 func checkName(name string) error {
-	if !plainName.MatchString(name) || utf8.RuneCountInString(name) > maxNameLetters {
+	if !plainName().MatchString(name) || utf8.RuneCountInString(name) > maxNameLetters {
 		return errors.New("a name is up to 64 letters, digits, dots, dashes and underscores, with no folder or arguments")
 	}
 	return nil
 }
 
 func checkPath(path string) error {
-	if !absolutePath.MatchString(path) {
+	if !absolutePath().MatchString(path) {
 		return errors.New("a path must be absolute")
 	}
 	if strings.Contains(path, ", /") {

@@ -8,6 +8,7 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
+	"github.com/lockvault/lockvault/internal/base/lazyregexp"
 	"github.com/lockvault/lockvault/internal/formats/policy"
 	"github.com/lockvault/lockvault/internal/protocol/planfile"
 )
@@ -16,9 +17,9 @@ import (
 
 // These match an item that was most likely meant as several. A comma within braces is part of one pattern.
 var (
-	severalSources  = regexp.MustCompile(`[\s,;]`)
-	severalPaths    = regexp.MustCompile(`[\s,;](/|[A-Za-z]:[\\/])`)
-	severalPatterns = regexp.MustCompile(`[,;]\s|\s[/*]|^[^{\[]*[,;]|[,;][^}\]]*$`)
+	severalSources  = lazyregexp.New(`[\s,;]`)
+	severalPaths    = lazyregexp.New(`[\s,;](/|[A-Za-z]:[\\/])`)
+	severalPatterns = lazyregexp.New(`[,;]\s|\s[/*]|^[^{\[]*[,;]|[,;][^}\]]*$`)
 )
 
 // list is planfile.List, but takes a doubtful item only in quotes within a list.

@@ -15,6 +15,7 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
+	"github.com/lockvault/lockvault/internal/base/lazyregexp"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/config"
 )
@@ -50,10 +51,10 @@ func Parse(raw []byte) (*yaml.Node, error) {
 }
 
 var (
-	bareStar      = regexp.MustCompile(`[ \[]\*(\W|$)`)
-	unknownAnchor = regexp.MustCompile(`unknown anchor '(.*)' referenced`)
+	bareStar      = lazyregexp.New(`[ \[]\*(\W|$)`)
+	unknownAnchor = lazyregexp.New(`unknown anchor '(.*)' referenced`)
 	// bareBracket matches a bracket that opens within a value of a list in brackets, or that opens a value and closes before its end.
-	bareBracket = regexp.MustCompile(`(?m)[:-] +(\[[^'"#\n]*[^\s,\['"#][\[{]|[\[{][^'"#\n]*[\]}][^\s,\]}])`)
+	bareBracket = lazyregexp.New(`(?m)[:-] +(\[[^'"#\n]*[^\s,\['"#][\[{]|[\[{][^'"#\n]*[\]}][^\s,\]}])`)
 )
 
 // locate mends some of the YAML library's messages: it leaves out the line if that is the
@@ -65,15 +66,15 @@ func locate(err error, raw []byte) error {
 	if at := bytes.Index(raw, []byte("\n\t")); at >= 0 && strings.Contains(err.Error(), "character") {
 		return fmt.Errorf("line %d: it starts with a tab: indent with spaces", config.LineAt(raw, at+1))
 	}
-	if at := bareStar.FindIndex(raw); at != nil && strings.Contains(err.Error(), "alphabetic or numeric") {
+	if at := bareStar().FindIndex(raw); at != nil && strings.Contains(err.Error(), "alphabetic or numeric") {
 		return fmt.Errorf("line %d: a value that starts with * needs quotes", config.LineAt(raw, at[0]))
 	}
-	if anchor := unknownAnchor.FindStringSubmatch(err.Error()); anchor != nil {
+	if anchor := unknownAnchor().FindStringSubmatch(err.Error()); anchor != nil {
 		if at := regexp.MustCompile(`(?m)^[^#\n]*[ \[,]\*` + regexp.QuoteMeta(anchor[1])).FindIndex(raw); at != nil {
 			return fmt.Errorf("line %d: a value that starts with * needs quotes", config.LineAt(raw, at[0]))
 		}
 	}
-	if at := bareBracket.FindIndex(raw); at != nil && strings.Contains(err.Error(), "did not find expected") {
+	if at := bareBracket().FindIndex(raw); at != nil && strings.Contains(err.Error(), "did not find expected") {
 		return fmt.Errorf("line %d: a value with { or [ needs quotes", config.LineAt(raw, at[0]))
 	}
 	if bytes.HasPrefix(raw, []byte("```")) {

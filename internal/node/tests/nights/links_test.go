@@ -55,7 +55,7 @@ func TestR9_BackupsThatAreFiledAsDifferencesOutliveTheirBases(t *testing.T) {
 				require.NoError(t, err)
 				made = append(made, result.ID)
 			})
-			require.Equal(t, limit > 0, calls[uploads] > 0)
+			require.Equal(t, int(min(limit, 1)), calls[uploads], "%v", calls)
 		}
 		require.Equal(t, [vault.Sites]int{1, 1}, wholeRefsets(c))
 
