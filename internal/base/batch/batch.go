@@ -74,9 +74,9 @@ type Ticket[In, Out any] struct {
 	err   error
 }
 
-// Do queues a request and waits for its answer.
+// Do queues a request and waits for its answer. A member of a Cohort first waits for the others.
 func (b *Batcher[In, Out]) Do(ctx context.Context, in In, weight int) (Out, error) {
-	return b.Add(in, weight).Wait(ctx)
+	return b.addFor(ctx, in, weight).Wait(ctx)
 }
 
 // Add queues a request without waiting, so that one goroutine can use several
@@ -90,11 +90,15 @@ func (b *Batcher[In, Out]) Add(in In, weight int) Ticket[In, Out] {
 
 // AddAll is Add for several requests, which share as few batches as their weights allow.
 func (b *Batcher[In, Out]) AddAll(ins []In, weigh func(In) int) []Ticket[In, Out] {
+	return b.addEach(ins, func(i int) int { return weigh(ins[i]) })
+}
+
+func (b *Batcher[In, Out]) addEach(ins []In, weightOf func(i int) int) []Ticket[In, Out] {
 	tickets := make([]Ticket[In, Out], len(ins))
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for i, in := range ins {
-		tickets[i] = b.enqueue(in, weigh(in))
+		tickets[i] = b.enqueue(in, weightOf(i))
 	}
 	b.start()
 	return tickets

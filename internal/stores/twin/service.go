@@ -126,7 +126,7 @@ type Service struct {
 	swaps       *batch.Batcher[*catalog.Command, *catalog.Result] // decisions on redactions, which the twin may be slow to make
 	behind      *batch.Batcher[[]byte, bool]
 	drains      *batch.Batcher[vault.BackupID, bool]
-	waves       *batch.Batcher[struct{}, struct{}]
+	waves       *batch.Batcher[waveMember, struct{}]
 	twinShreds  waveCall
 	twinSigns   waveCall
 	probes      [probeKinds]probers

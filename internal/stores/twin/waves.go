@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/batch"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
@@ -12,20 +13,56 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
-// An erasure takes a dozen steps, and each step is shared by all that reach it together. So a crowd of changes sets
-// out in waves, and each call to the twin answers a whole wave at once, which keeps it together. A lone change waits for nobody.
+// An erasure takes a dozen steps, and each step is shared by all that reach it together. So changes set out
+// in waves, each a batch.Cohort, and a call to the twin answers a whole wave at once. A lone change waits for nobody.
 
 // waveLinger is about the time in which all of a wave reach their next step.
 const waveLinger = 10 * time.Millisecond
 
+// waveGap bounds the wait for the wave ahead, which may itself be waiting for a restore or for the other site.
+const waveGap = 250 * time.Millisecond
+
 var (
-	waveLimits = batch.Limits{InFlight: 1, BatchWeight: 512, QueueWeight: 1 << 20, Gap: 150 * time.Millisecond}
+	waveLimits = batch.Limits{InFlight: 1, BatchWeight: 1 << 20, QueueWeight: 1 << 20}
 	// A call may wait for a restore's lease, so many run at once.
 	waveCallLimits = batch.Limits{InFlight: 1024, BatchWeight: 512, QueueWeight: 1 << 20, Gap: 25 * time.Millisecond, Linger: waveLinger}
 )
 
-func newWaves() *batch.Batcher[struct{}, struct{}] {
-	return batch.New(waveLimits, func(wave []struct{}) ([]struct{}, error) { return wave, nil })
+// newWaves holds changes back while the wave ahead is under way.
+func newWaves() *batch.Batcher[waveMember, struct{}] {
+	return batch.New(waveLimits, func(wave []waveMember) ([]struct{}, error) {
+		cohort := batch.NewCohort(len(wave))
+		for _, one := range wave {
+			one.leaves <- cohort
+		}
+		ctx, cancel := context.WithTimeout(context.Background(), waveGap)
+		defer cancel()
+		for _, one := range wave {
+			select {
+			case <-one.ended:
+			case <-ctx.Done():
+			}
+		}
+		if len(wave) > 1 { // their clients may each have another change to make
+			pace.Sleep(ctx, waveLinger)
+		}
+		return make([]struct{}, len(wave)), nil
+	})
+}
+
+type waveMember struct {
+	leaves chan *batch.Cohort
+	ended  chan struct{}
+}
+
+// setOut returns once a change's wave has left, with the context for its steps. Call end when the change has ended.
+func (s *Service) setOut(ctx context.Context) (_ context.Context, end func(), _ error) {
+	one := waveMember{make(chan *batch.Cohort, 1), make(chan struct{})}
+	if err := s.waves.Add(one, 1).Refusal(); err != nil {
+		return ctx, nil, err
+	}
+	ctx, leave := (<-one.leaves).Join(ctx)
+	return ctx, func() { leave(); close(one.ended) }, nil
 }
 
 // waveCall asks the twin to do one thing for a backup, in one call with all who ask at the same time.
@@ -80,7 +117,10 @@ func serveEach(
 		jobs[i] = job{id, new(catalog.Result)}
 		reply.Results = append(reply.Results, jobs[i].result)
 	}
+	cohort := batch.NewCohort(len(jobs))
 	return reply, rsm.InParallel(ctx, site.CallTimeout, jobs, func(ctx context.Context, j job) (err error) {
+		ctx, leave := cohort.Join(ctx)
+		defer leave()
 		if j.result.Value, err = serve(ctx, j.id); err != nil {
 			j.result.Kind, j.result.Error = uint32(vault.KindOf(err)), err.Error()
 		}
