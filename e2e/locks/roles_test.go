@@ -29,7 +29,7 @@ var roleLetters = map[string]vault.Roles{
 
 // whoMayCall lists every call that is open to a client. All others are for nodes alone.
 var whoMayCall = map[string]string{
-	"upload.hello": "s", "upload.save": "s", "upload.promise": "s", "cell.count": "s",
+	"upload.hello": "s", "upload.peek": "s", "upload.save": "s", "upload.promise": "s", "cell.count": "s",
 	"upload.begin": "s", "upload.query": "s", "upload.put": "s", "upload.renew": "s", "upload.commit": "s", "upload.abort": "s",
 	"restore.open": "sr", "restore.lease": "sr", "restore.read": "sr",
 	"backup.list": "srcua", "backup.locks": "cua", "backup.lock": "c", "backup.hold": "c", "backup.release": "c", "backup.erase": "c", "backup.erasing": "c", "backup.reinstate": "c", "backup.admit": "c", "backup.redact": "c",

@@ -74,7 +74,8 @@ func (p *packer) flush() {
 
 // ask settles or seals all that was added. What fills no query is offered to the Save.
 func (p *packer) ask() {
-	if rest := p.plain.open; rest != nil && p.run.save.take(rest.wants) {
+	save := &p.run.save
+	if rest := p.plain.open; rest != nil && save.hasRoomFor(rest.wants) && p.splitter.splitForSave(rest) && save.take(rest.wants) {
 		p.plain.open = nil
 		p.free(rest)
 	}
@@ -112,11 +113,7 @@ func (p *packer) seal(lacking []want) {
 	}
 	scratch := buf.Take(p.run.cutter.Max() + chunk.Overhead)
 	for i, w := range lacking {
-		seal := p.run.Codec.Seal
-		if w.isFragment {
-			seal = p.run.Codec.SealFragment
-		}
-		sealed := seal(scratch.Bytes[:0], &w.Key, w.bytes)
+		sealed := p.run.sealOne(scratch.Bytes[:0], w)
 		if p.cached && !tree.IsFragmentList(w.bytes) {
 			p.run.Cache.Put(w.Key.ID(), slices.Clone(sealed))
 		}

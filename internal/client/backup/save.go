@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"slices"
 	"sync"
 
 	"github.com/lockvault/lockvault/internal/base/buf"
@@ -34,15 +33,25 @@ type save struct {
 	known *tree.Completion
 }
 
-// take seals plain chunks and settles them, if it has room for all. A chunk that may be split needs a query, and so an upload.
+func (s *save) hasRoomFor(wants []want) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.fits(wants)
+}
+
+// fits is hasRoomFor under the lock.
+func (s *save) fits(wants []want) bool {
+	return s.taking && len(s.wants)+len(wants) <= s.limits.Chunks && s.plainBytes+totalBytes(wants) <= s.limits.Bytes/blindShare
+}
+
+// take seals plain chunks and settles them, if it has room for all. It splits none.
 func (s *save) take(wants []want) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	size := totalBytes(wants)
-	if !s.taking || len(s.wants)+len(wants) > s.limits.Chunks || s.plainBytes+size > s.limits.Bytes/blindShare ||
-		slices.ContainsFunc(wants, func(w want) bool { return w.hint != neverSplit }) {
+	if !s.fits(wants) {
 		return false
 	}
+	size := totalBytes(wants)
 	if len(wants) == 0 {
 		return true
 	}
@@ -162,7 +171,13 @@ func (s *save) send(manifest *api.Manifest, root []byte) (*api.CommitReply, erro
 		}
 	}
 	r.sender.count(fresh, 0)
-	r.cacheNodes(reply.GetNodeKeys(), reply.GetSealedNodes()...)
+	sealedNodes := reply.GetSealedNodes()
+	for i := range min(len(sealedNodes), len(s.nodes.plain)) {
+		if tree.IsFragmentList(s.nodes.plain[i]) {
+			sealedNodes[i] = nil
+		}
+	}
+	r.cacheNodes(reply.GetNodeKeys(), sealedNodes...)
 	r.cacheNodes(reply.GetRootKey(), reply.GetSealedRoot())
 	return reply, nil
 }

@@ -140,10 +140,18 @@ func (r *run) seal(wants []want) (buffer *buf.Buffer, sealed []byte) {
 	sealed = buffer.Bytes[:0]
 	for i, w := range wants {
 		start := len(sealed)
-		sealed = r.Codec.Seal(sealed, &w.Key, w.bytes)
+		sealed = r.sealOne(sealed, w)
 		wants[i].bytes = sealed[start:]
 	}
 	return buffer, sealed
+}
+
+// sealOne appends a plain chunk's sealed bytes to dst.
+func (r *run) sealOne(dst []byte, w want) []byte {
+	if w.isFragment {
+		return r.Codec.SealFragment(dst, &w.Key, w.bytes)
+	}
+	return r.Codec.Seal(dst, &w.Key, w.bytes)
 }
 
 // query settles the chunks that the cluster has. After a failure it settles all, and returns false.

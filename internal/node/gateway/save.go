@@ -121,26 +121,34 @@ func (b *saving) checkSize() error {
 	return nil
 }
 
-// readParent reads the parent's refset, which never changes. The group sees to it that the parent stays.
-func (b *saving) readParent() error {
+// parentOfSave returns a source's backup and its refset, which never changes.
+func (g *Gateway) parentOfSave(source string, rawID []byte) (parent *catalog.Backup, refs catalog.Base, _ error) {
+	id, err := vault.ID16[vault.BackupID](rawID)
+	if err != nil {
+		return nil, refs, err
+	}
+	g.Log.View(func(state rsm.Reader) {
+		if parent = catalog.GetReadable(state, id); parent != nil && parent.Source == source {
+			refs = parent.AsBase(state)
+		}
+	})
+	if refs.Parts == nil {
+		return nil, refs, errNotSmall
+	}
+	return parent, refs, nil
+}
+
+// readParent reads the parent's refset. The group sees to it that the parent stays.
+func (b *saving) readParent() (err error) {
 	if len(b.request.Parent) == 0 {
 		return nil
 	}
-	id, err := vault.ID16[vault.BackupID](b.request.Parent)
-	if err != nil {
+	if b.parent, b.Base, err = b.gateway.parentOfSave(b.Upload.Source, b.request.Parent); err != nil {
 		return err
 	}
-	b.gateway.Log.View(func(state rsm.Reader) {
-		if b.parent = catalog.GetReadable(state, id); b.parent != nil && b.parent.Source == b.Upload.Source {
-			b.Base = b.parent.AsBase(state)
-		}
-	})
 	encoded := b.Base.Parts
-	if encoded == nil {
-		return errNotSmall
-	}
 	b.Upload.Parent = b.parent.Id
-	b.ParentRoot, _ = b.gateway.grants.Vouched(id, b.request.RootVoucher)
+	b.ParentRoot, _ = b.gateway.grants.Vouched(b.parent.ID(), b.request.RootVoucher)
 	if b.parentRepeats, err = refset.DecodeRepeats(encoded); err != nil {
 		return err
 	}

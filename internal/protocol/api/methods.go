@@ -39,6 +39,7 @@ const Readers = vault.RoleSource | vault.RoleRestore
 // The calls that make a backup with few changes, whatever the size of its tree.
 var (
 	Hello = wire.NewMethod[BeginRequest, BeginReply]("upload.hello", vault.RoleSource, wire.Upload|wire.NeedsLeader|wire.NeedsTwin)
+	Peek  = wire.NewMethod[PeekRequest, PeekReply]("upload.peek", vault.RoleSource, wire.Upload|wire.NeedsTwin)
 	Save  = wire.NewMethod[SaveRequest, CommitReply]("upload.save", vault.RoleSource, wire.Upload|wire.NeedsTwin)
 )
 

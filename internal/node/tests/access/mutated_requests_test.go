@@ -155,6 +155,7 @@ func TestMutatedRequestsHarmNoNodeAndNoOtherBackup(t *testing.T) {
 			valid := map[string]proto.Message{
 				"upload.hello": begin, "upload.begin": begin, "upload.put": put,
 				"upload.save":   &api.SaveRequest{Begin: begin, CutOff: hello.CutOff, Parent: hello.Parent, Chunks: put, Tree: draft, Manifest: manifest},
+				"upload.peek":   &api.PeekRequest{Begin: begin, Parent: hello.Parent, Ids: id[:]},
 				"upload.query":  &api.QueryRequest{Upload: h.Begun.Upload, Ids: id[:]},
 				"upload.renew":  &api.RenewRequest{Upload: h.Begun.Upload, Grants: h.Grants, Checkpoint: true},
 				"upload.commit": &api.CommitRequest{Upload: h.Begun.Upload, Grants: h.Grants, Manifest: manifest, SealedRoot: h.Codec.Seal(nil, &root.Key, plain)},

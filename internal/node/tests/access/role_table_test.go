@@ -111,6 +111,7 @@ var mayCall = map[string]string{
 	"upload.commit":         "source",
 	"upload.promise":        "source",
 	"upload.hello":          "source",
+	"upload.peek":           "source",
 	"upload.put":            "source",
 	"upload.query":          "source",
 	"upload.renew":          "source",
