@@ -19,7 +19,9 @@ const timelineDigits, segmentDigits = 8, 24
 var segmentFile = lazyregexp.New(`^[0-9A-F]{24}(\.|$)`)
 
 // IsSegment reports whether a name is that of a whole segment.
-func IsSegment(name string) bool { return len(name) == segmentDigits && segmentFile().MatchString(name) }
+func IsSegment(name string) bool {
+	return len(name) == segmentDigits && segmentFile().MatchString(name)
+}
 
 var historyFile = lazyregexp.New(`^[0-9A-F]{8}\.history$`)
 
