@@ -25,13 +25,10 @@ func behindBy(seconds int) reading {
 	return r
 }
 
-func withRecord(r reading, milliseconds int) reading {
-	r.record = time.Duration(milliseconds) * time.Millisecond
-	return r
-}
-
 func TestANodeIsSlowOnlyBesideFellowsThatAreNot(t *testing.T) {
 	quick, starved := probed(10, 300, 2), probed(90, 100, 47, 2, 50, 54)
+	demoted := starved
+	demoted.demoted = true
 	for name, c := range map[string]struct {
 		self, rest reading
 		some       []reading
@@ -40,8 +37,7 @@ func TestANodeIsSlowOnlyBesideFellowsThatAreNot(t *testing.T) {
 		"it is starved":                        {quick, quick, []reading{starved}, []vault.NodeID{1}},
 		"two are":                              {quick, quick, []reading{starved, starved}, []vault.NodeID{1, 2}},
 		"three are, for a common cause":        {quick, quick, []reading{starved, starved, starved}, nil},
-		"all have had their turn":              {quick, withRecord(quick, 900), []reading{withRecord(starved, 2000)}, nil},
-		"it has been late for far longer":      {quick, withRecord(quick, 900), []reading{withRecord(starved, 6000)}, []vault.NodeID{1}},
+		"it is the third to fall ill":          {quick, quick, []reading{starved, demoted, demoted}, []vault.NodeID{1, 2, 3}},
 		"it had one hiccup":                    {quick, quick, []reading{probed(150, 100, 2, 2, 50, 100, 150, 2, 2, 2)}, nil},
 		"it is the busiest":                    {quick, quick, []reading{probed(90, 900, 200)}, nil},
 		"it is the busiest, and its disk lags": {quick, quick, []reading{probed(20, 900, 450)}, []vault.NodeID{1}},
@@ -58,7 +54,7 @@ func TestANodeIsSlowOnlyBesideFellowsThatAreNot(t *testing.T) {
 				mates[i].id = vault.NodeID(i + 1)
 			}
 			var slow []vault.NodeID
-			for _, r := range slowAmong(c.self, mates) {
+			for _, r := range calm.slowAmong(c.self, mates) {
 				slow = append(slow, r.id)
 			}
 			require.Equal(t, c.slow, slow)

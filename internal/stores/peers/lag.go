@@ -93,7 +93,7 @@ func (p *Peers) timed(id vault.NodeID, t *timing) (done func()) {
 		for !ended.Load() && !wire.Slow(p.Node(id)) {
 			took := time.Since(began)
 			if p.standsOut(id, took) && p.lagRation.allows(took) {
-				p.startWatch(true)
+				p.startWatch(ownLag)
 			}
 			if !pace.Sleep(p.life, took) {
 				return

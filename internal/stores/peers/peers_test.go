@@ -247,10 +247,30 @@ func TestNodesThatAreSlowByTurnsAreNotDemotedAndSeldomProbed(t *testing.T) {
 			time.Sleep(time.Second)
 			require.False(t, slices.ContainsFunc(nodes, (*node).Demoted))
 		}
-		require.Less(t, probes.Load(), int64(60*8*8*3), "three rounds a second")
+		require.Less(t, probes.Load(), int64(60*8*8), "one round a second")
 		worst.Store(int64(5 * time.Second))
-		time.Sleep(10 * time.Second)
-		require.True(t, nodes[2].Demoted(), "one that is far worse still is")
+		time.Sleep(25 * time.Second)
+		for range 60 {
+			time.Sleep(time.Second)
+			require.True(t, nodes[2].Demoted(), "one that is far worse still is")
+		}
+	})
+}
+
+func TestN78_AThirdNodeThatFallsIllIsDemotedToo(t *testing.T) {
+	var ill atomic.Int64
+	delay := func(node int) time.Duration {
+		if node > 0 && node <= int(ill.Load()) {
+			return 300 * time.Millisecond
+		}
+		return 0
+	}
+	ailingCell(t, delay, func(t *testing.T, nodes []*node, _ *atomic.Int64) {
+		for node := 1; node <= 4; node++ {
+			ill.Add(1)
+			time.Sleep(3 * time.Second)
+			require.Equal(t, node <= 3, nodes[node].Demoted(), "node %d", node)
+		}
 	})
 }
 

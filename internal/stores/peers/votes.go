@@ -17,8 +17,6 @@ const (
 	voteLife = 10 * time.Second
 	// voteGap is the least time between a node's votes against one cellmate.
 	voteGap = 2 * time.Second
-	// maxSlow nodes of a cell can be demoted at once, which leaves enough for a pack.
-	maxSlow = vault.CellFailures
 )
 
 var voteSlow = wire.NewMethod[SlowVote, Ping]("peers.voteSlow", vault.RoleNode, wire.AnyStage)
@@ -66,7 +64,7 @@ func (p *Peers) serveVote(_ context.Context, from *vault.Identity, request *Slow
 	p.countVotes(id, at, needed)
 	time.AfterFunc(voteLife, func() { p.countVotes(id, at, needed) })
 	if at == v.self.SiteID() && from.Node != p.identity.Node && !wire.Slow(p.Node(id)) {
-		p.startWatch(false)
+		p.startWatch(askedFor)
 	}
 	return &Ping{}, nil
 }
@@ -80,7 +78,7 @@ func (p *Peers) countVotes(id vault.NodeID, at vault.Site, needed int) {
 	voted := c.voters[id].within(voteLife) >= needed || id == p.identity.Node && time.Since(c.toldSlow) < voteLife
 	c.mu.Unlock()
 	was, demoted, probation := wire.Slow(p.Node(id)), len(p.demotedAt(at)), p.probations[id]
-	slow := (voted || time.Now().Before(probation.until)) && (was || demoted < maxSlow)
+	slow := (voted || time.Now().Before(probation.until)) && (was || demoted < needed-1) // most of the cell stays to take the work
 	if slow == was || p.life.Err() != nil {
 		return
 	}
@@ -99,7 +97,7 @@ func (p *Peers) countVotes(id vault.NodeID, at vault.Site, needed int) {
 		return
 	}
 	if p.slowness.OnSlow(id, slow); slow && id != p.identity.Node {
-		p.startWatch(false)
+		p.startWatch(review)
 		go func() { _, _ = voteSlow.Call(p.life, p.Node(id), &SlowVote{Node: uint32(id), Carried: true}) }()
 	}
 }

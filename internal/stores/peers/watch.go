@@ -13,28 +13,36 @@ import (
 
 // In a watch, a node sends the same small probe to every node of its cell, round after round. It asks those that it
 // finds slow last (see judge.go), and votes against them (see votes.go). A watch begins when the node's own work lags,
-// when a cellmate asks for one or votes, and every second or two while a cellmate is demoted.
+// when a cellmate asks for one or votes, and every few seconds while a cellmate is demoted.
 const (
-	// Rounds are roundGap apart in a calm cell. Half of the usual record is added, so noisy hosts are seldom probed.
-	roundGap, longestRoundGap = 50 * time.Millisecond, 500 * time.Millisecond
 	// A watch ends after so many rounds without a lag, which is sooner if nobody else has seen one.
 	quietRounds, ownQuietRounds = judgedRounds, 3
 	// It ends after mostRounds, or after longestWatch if a node has yet to answer at all.
 	mostRounds   = 2 * judgedRounds
 	longestWatch = 3 * time.Second
 	// rewatchGap, and up to as much again, passes between the watches of a cell that has a demoted node.
-	rewatchGap = time.Second
+	rewatchGap = 2 * time.Second
+)
+
+// reason is why a watch runs.
+type reason int
+
+const (
+	ownLag   reason = iota // nobody else knows of it yet
+	askedFor               // or another has voted
+	review                 // of the demoted nodes. It draws on no budget, or one long illness would make a cell restless.
 )
 
 var askToWatch = wire.NewMethod[Ping, Ping]("peers.askForProbe", vault.RoleNode, wire.AnyStage)
 
 func (p *Peers) watchForSlowness() {
-	p.watches, p.slowVotes.voters = make(chan bool), map[vault.NodeID]recent{}
+	p.watches, p.slowVotes.voters = make(chan reason), map[vault.NodeID]recent{}
+	p.budget = newBudget()
 	p.probations = map[vault.NodeID]probation{}
 	p.serveProbes()
 	voteSlow.Handle(p.server, p.serveVote)
 	askToWatch.Handle(p.server, func(context.Context, *vault.Identity, *Ping) (*Ping, error) {
-		p.startWatch(false)
+		p.startWatch(askedFor)
 		return &Ping{}, nil
 	})
 	go func() {
@@ -43,10 +51,10 @@ func (p *Peers) watchForSlowness() {
 			select {
 			case <-p.life.Done():
 				return
-			case own := <-p.watches:
-				p.watch(own)
+			case why := <-p.watches:
+				p.watch(why)
 			case <-again:
-				p.watch(false)
+				p.watch(review)
 			}
 			if again = nil; len(p.demotedAt(p.Self().SiteID())) > 0 {
 				again = time.After(rewatchGap + rand.N(rewatchGap))
@@ -56,16 +64,16 @@ func (p *Peers) watchForSlowness() {
 }
 
 // startWatch does nothing during a watch.
-func (p *Peers) startWatch(own bool) {
+func (p *Peers) startWatch(why reason) {
 	select {
-	case p.watches <- own:
+	case p.watches <- why:
 	default:
 	}
 }
 
 // watch runs one. If it is the node's own, and finds a lag, the cellmates are asked to watch too. They are not left to
 // wait for its verdict, which may be stuck behind a lost packet for seconds.
-func (p *Peers) watch(own bool) {
+func (p *Peers) watch(why reason) {
 	ctx, cancel := context.WithCancel(p.life)
 	defer cancel()
 	self, gauges := &gauge{id: p.identity.Node, to: p.local}, []*gauge(nil)
@@ -74,12 +82,19 @@ func (p *Peers) watch(own bool) {
 			gauges = append(gauges, &gauge{id: mate.id, to: mate})
 		}
 	}
-	for round, quiet, began := 1, 0, time.Now(); quiet < quietRounds && (!own || quiet < ownQuietRounds); round++ {
+	for round, quiet, began := 1, 0, time.Now(); quiet < quietRounds && (why != ownLag || quiet < ownQuietRounds); round++ {
+		if p.Demoted() { // all others may look slow to it
+			return
+		}
+		if why != review {
+			p.budget.spend()
+		}
+		t := p.budget.tempo()
 		self.send(ctx)
 		for _, g := range gauges {
 			g.send(ctx)
 		}
-		if !pace.Sleep(ctx, min(roundGap+p.records.usual(time.Now())/2, longestRoundGap)) {
+		if !pace.Sleep(ctx, t.gap) {
 			return
 		}
 		p.lateness.Woke(time.Now()) // the answers that are here get read
@@ -88,19 +103,18 @@ func (p *Peers) watch(own bool) {
 		if !runs || len(mates) <= leastFellows {
 			return
 		}
-		late, lags := lateAmong(mine, mates)
-		p.records.note(time.Now(), mates, late)
-		for i, r := range mates {
-			lags = lags || late[i] > 0 && !r.demoted
-		}
-		if quiet++; lags {
-			if quiet = 0; own {
-				own = false
+		if quiet++; t.someLag(mine, mates) {
+			if why == ownLag {
 				p.askCellToWatch()
 			}
+			quiet, why = 0, askedFor
 		}
-		for _, r := range slowAmong(mine, mates) {
+		slow := t.slowAmong(mine, mates)
+		for _, r := range slow {
 			p.foundSlow(r)
+		}
+		if quiet > 1 && len(slow) > 0 && len(slow) == len(p.demotedAt(p.Self().SiteID())) { // the cell knows all that this would show
+			return
 		}
 		if round >= mostRounds && (allAnswered || time.Since(began) >= longestWatch) {
 			return
