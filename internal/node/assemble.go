@@ -116,6 +116,7 @@ func (n *node) openCell() (err error) {
 	n.cell, err = n.host.Rig.OpenCell(cell.Config{
 		Peers: n.peers, Server: n.server, FS: n.host.FS, Dir: n.dir("cell"), Logger: n.logger,
 		WatchDisk:          n.peers.WatchDisk,
+		Stolen:             n.stolen,
 		ForceFromSurvivors: n.config.ForceFromSurvivors,
 		MayAbandon:         func(ctx context.Context) error { return n.rebuild.TwinComplete(ctx) },
 		Uses:               catalog.Uses(),
@@ -422,7 +423,7 @@ func (n *node) openGateway() error {
 		Keyring: n.ring, Guard: n.guard, Compared: n.rebuild.Compared,
 	})
 	door, err := gateway.New(gateway.Config{
-		Objects: n.objects,
+		Objects: n.objects, Door: n.door,
 		Imports: archives.New(archives.Config{
 			Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Store: n.records, Twin: n.twin, Guard: n.guard,
 			Credential: n.config.Credential, Trust: n.config.Trust, Compared: n.rebuild.Compared, Local: n.server.Local, Retagged: n.objects.Retagged,

@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"math"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/protocol/api"
@@ -32,6 +33,7 @@ const (
 // Together returns a route whose lane 0 starts at one of the cell's entry nodes, unless the source is large.
 func (r Route) Together(source string) Route {
 	r.entry, r.entries = !r.cluster.IsLarge(source), r.cluster.choiceOf(source).nodes
+	r.waited = new(atomic.Int64)
 	return r
 }
 

@@ -2,7 +2,7 @@ package remote
 
 import (
 	"context"
-	"reflect"
+	"errors"
 	"slices"
 	"time"
 
@@ -16,23 +16,25 @@ import (
 // A slow entry node goes on answering pings, and a client cannot tell it from a slow cluster by its own wait. So it goes by evidence.
 //
 // The answer to a Hello names a cellmate that has lately been far quicker, if there is one, and the backup goes on there.
-// A call that outlasts the promise asks again. It is repeated at one other node, once that promises under half
-// of the wait so far, and has finished a commit which began after this call did.
-// The first try goes on meanwhile, and the first to succeed counts. Calls are idempotent,
-// so the two make one backup. When all nodes are slow, no call is repeated and no second node is dialled.
+// A call that outlasts the promise asks again. It moves to another node once that promises under half of the wait
+// so far, and has lately finished a commit. The first try is cancelled, so that its node drops it and the two do not both
+// store its chunks. Calls are idempotent, so they make one backup at most. When all nodes are slow, no call moves.
 
 const (
-	// A call is late once it has outlasted the promise by leastWait, and has taken lateHandshakes times as long as connecting.
+	// A call is late once it has outlasted the promise by leastWait, or all of the backup's calls together twice the promise.
+	// It must also have taken lateHandshakes times as long as connecting.
 	leastWait      = 400 * time.Millisecond
-	lateHandshakes = 4
-	// The question to its node is given leastAnswerWait, or half of the wait so far.
+	lateHandshakes = 2
+	// A question is given leastAnswerWait, as long as connecting took, or a quarter of the wait so far.
 	leastAnswerWait = 200 * time.Millisecond
 	// A node that promises over longestMove is short of something too, and may share that with the first. A second try would only add to it.
 	longestMove = 4 * time.Second
 	// choiceLife is how long a promise, and the choice of a node by it, hold.
 	choiceLife = 10 * time.Second
-	// mostLentBytes bounds a request that is repeated if it lends its bytes, which a try that has been given up may still read.
-	mostLentBytes = 128 << 10
+	// A request of over mostSmallBytes may be late for the client's own link, so it moves only if its node says that it should.
+	mostSmallBytes = 128 << 10
+	// A commit proves a node's pace if it began at most proofLead before the late call, which may be the night's last.
+	proofLead = 2 * time.Second
 )
 
 // choice is the last promise that the client went by.
@@ -79,16 +81,24 @@ func (r Route) chosenFirst(nodes []*site.Node) {
 	}
 }
 
+// errMoved ends a try at an entry node that is far behind.
+var errMoved = errors.New("another node is far quicker")
+
 // mover is the way to an entry node that leaves it if it falls far behind.
 type mover struct {
-	route Route
-	node  *site.Node
-	late  time.Duration
+	route            Route
+	node             *site.Node
+	late, connecting time.Duration
 }
 
 // moving returns the way to a node that took so long to connect to.
 func (r Route) moving(node *site.Node, connecting time.Duration) wire.Caller {
-	return mover{r, node, max(r.cluster.chosen().wait+leastWait, lateHandshakes*connecting)}
+	promise := r.cluster.chosen().wait
+	late := promise + leastWait
+	if r.waited != nil {
+		late = min(late, max(promise+late-time.Duration(r.waited.Load()), leastAnswerWait))
+	}
+	return mover{r, node, max(late, lateHandshakes*connecting), connecting}
 }
 
 func (m mover) at(node *site.Node) wire.Caller {
@@ -97,92 +107,62 @@ func (m mover) at(node *site.Node) wire.Caller {
 
 // Call implements wire.Caller.
 func (m mover) Call(ctx context.Context, method wire.Spec, request, reply wire.Message) error {
-	if _, lends := request.(wire.Lender); lends && request.SizeVT() > mostLentBytes {
-		return m.at(m.node).Call(ctx, method, request, reply)
-	}
-	began := time.Now()
-	racing, endRace := context.WithCancel(ctx)
-	defer endRace()
-	var second struct {
-		reply wire.Message // nil unless the call was repeated
-		err   error
-	}
-	looking, stopLooking := context.WithCancel(racing)
-	defer stopLooking()
-	done := make(chan struct{})
+	began, small := time.Now(), request.SizeVT() <= mostSmallBytes
+	ctx, leave := context.WithCancelCause(ctx)
+	defer leave(nil)
 	timer := time.AfterFunc(m.late, func() {
-		defer close(done)
-		node, promise := m.awaitQuicker(looking, began)
-		if node == nil {
-			return
-		}
-		second.reply = reflect.New(reflect.TypeOf(reply).Elem()).Interface().(wire.Message)
-		if second.err = m.at(node).Call(racing, method, request, second.reply); second.err == nil {
+		if promise := m.awaitQuicker(ctx, began, small); promise != nil {
 			m.route.cluster.choose(promise)
-			endRace()
+			leave(errMoved)
 		}
 	})
-	err := m.at(m.node).Call(racing, method, request, reply)
-	if timer.Stop() {
-		return err
+	defer timer.Stop()
+	err := m.at(m.node).Call(ctx, method, request, reply)
+	if m.route.waited != nil {
+		m.route.waited.Add(int64(time.Since(began)))
 	}
-	if stopLooking(); err == nil {
-		endRace()
-	}
-	switch <-done; {
-	case err == nil || second.reply == nil:
-		return err
-	case second.err == nil:
-		return copyReply(reply, second.reply)
-	case vault.KindOf(second.err) == vault.Unknown: // that outweighs any refusal of the first
-		return second.err
+	if vault.Transient(err) && errors.Is(context.Cause(ctx), errMoved) {
+		return vault.Errorf(vault.KindOf(err), "left %s: %w", m.node.Name, errMoved)
 	}
 	return err
 }
 
-func copyReply(to, from wire.Message) error {
-	raw := make([]byte, from.SizeVT())
-	if _, err := from.MarshalToSizedBufferVT(raw); err != nil {
-		return vault.Rekind(vault.Unknown, err)
-	}
-	return to.UnmarshalVTUnsafe(raw)
-}
-
-// awaitQuicker returns a node that has overtaken the call, or nil once ctx has ended. It asks ever more seldom.
-func (m mover) awaitQuicker(ctx context.Context, began time.Time) (*site.Node, *api.Promise) {
+// awaitQuicker returns the promise of a node that is worth moving to, or nil once ctx has ended. It asks ever more seldom.
+func (m mover) awaitQuicker(ctx context.Context, began time.Time, small bool) *api.Promise {
 	c, others := m.route.cluster, m.otherEntries()
 	for turn := 0; ; {
 		told, err := m.ask(ctx, m.node, began)
 		if err != nil && !vault.Transient(err) { // it is of an earlier release
-			return nil, nil
+			return nil
 		}
 		promise := told.GetQuicker()
-		if promise == nil && (err != nil || told.OutOfTouch) && len(others) > 0 && ctx.Err() == nil {
-			asked := time.Now()
-			if told, err = m.ask(ctx, others[turn%len(others)], began); err == nil && told.Own != nil {
-				promise = told.Own
-				promise.Wait += int64(time.Since(asked))
+		if small && promise == nil && (err != nil || told.OutOfTouch) {
+			for tried := 0; tried < len(others) && promise == nil && ctx.Err() == nil; tried, turn = tried+1, turn+1 {
+				asked := time.Now()
+				if told, _ = m.ask(ctx, others[turn%len(others)], began); told.GetOwn() != nil {
+					promise = told.Own
+					promise.Wait += int64(time.Since(asked))
+				}
 			}
-			turn++
 		}
 		waited := time.Since(began)
-		hasOvertaken := promise.GetProofAge() > 0 && time.Duration(promise.ProofAge) < waited
-		if hasOvertaken && promise.IsFarUnder(waited) && time.Duration(promise.Wait) < longestMove {
+		proven := promise.GetProofAge() > 0 && time.Duration(promise.ProofAge) < waited+proofLead
+		if proven && promise.IsFarUnder(waited) && time.Duration(promise.Wait) < longestMove {
 			node := c.Map().Node(vault.NodeID(promise.Node))
 			if node != nil && node.Site == m.node.Site && node.Cell == m.node.Cell && !c.outOfReach(node.NodeID()) {
-				return node, promise
+				return promise
 			}
 		}
-		if !pace.Sleep(ctx, waited/4) {
-			return nil, nil
+		if !pace.Sleep(ctx, max(waited, leastWait)/4) {
+			return nil
 		}
 	}
 }
 
 func (m mover) ask(ctx context.Context, node *site.Node, began time.Time) (*api.Promises, error) {
-	ctx, cancel := context.WithTimeout(ctx, max(leastAnswerWait, time.Since(began)/2))
+	ctx, cancel := context.WithTimeout(ctx, max(leastAnswerWait, m.connecting, time.Since(began)/4))
 	defer cancel()
-	return api.AskPromise.Call(ctx, m.at(node), &api.PromiseRequest{Waited: int64(time.Since(began))})
+	return api.AskPromise.Call(ctx, m.at(node), &api.PromiseRequest{Waited: int64(time.Since(began) + proofLead)})
 }
 
 // otherEntries returns the entry nodes on other hosts, in turn from the one after this.

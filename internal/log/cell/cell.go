@@ -54,6 +54,8 @@ type Config struct {
 
 	// WatchDisk, if set, is called as a write to the log begins, and its result when that ends.
 	WatchDisk func() (done func())
+	// Stolen, if set, returns what Envelope.stolen tells of this node. It must not block.
+	Stolen func() uint32
 	// MayAbandon, if set, returns nil if the cell's history could be had from elsewhere. It is asked before a
 	// node drops what no confirmed life has made up for, and when the members can never have a leader again.
 	MayAbandon func(ctx context.Context) error

@@ -753,7 +753,9 @@ type Envelope struct {
 	Life uint64 `protobuf:"fixed64,100,opt,name=life,proto3" json:"life,omitempty"`
 	Sure bool   `protobuf:"varint,101,opt,name=sure,proto3" json:"sure,omitempty"`
 	// The sender waits for an entry that its leader may have held back.
-	Waiting       bool `protobuf:"varint,400,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	Waiting bool `protobuf:"varint,400,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	// The thousandths of the processor time that the sender's host has lately wanted and not got. It is 0 below format level 4.
+	Stolen        uint32 `protobuf:"varint,3300,opt,name=stolen,proto3" json:"stolen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -842,6 +844,13 @@ func (x *Envelope) GetWaiting() bool {
 		return x.Waiting
 	}
 	return false
+}
+
+func (x *Envelope) GetStolen() uint32 {
+	if x != nil {
+		return x.Stolen
+	}
+	return 0
 }
 
 // Standing is a node's account of its log, as a poll's question and as its answer (R16).
@@ -1237,7 +1246,7 @@ const file_internal_log_cell_cell_proto_rawDesc = "" +
 	"\bProposal\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x14\n" +
-	"\x05batch\x18\x03 \x01(\fR\x05batch\"\x8d\x02\n" +
+	"\x05batch\x18\x03 \x01(\fR\x05batch\"\xa6\x02\n" +
 	"\bEnvelope\x12\x18\n" +
 	"\alineage\x18\x01 \x01(\x06R\alineage\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x123\n" +
@@ -1246,7 +1255,8 @@ const file_internal_log_cell_cell_proto_rawDesc = "" +
 	"\rleader_missed\x18\x05 \x01(\bR\fleaderMissed\x12\x12\n" +
 	"\x04life\x18d \x01(\x06R\x04life\x12\x12\n" +
 	"\x04sure\x18e \x01(\bR\x04sure\x12\x19\n" +
-	"\awaiting\x18\x90\x03 \x01(\bR\awaiting\"\xaf\x04\n" +
+	"\awaiting\x18\x90\x03 \x01(\bR\awaiting\x12\x17\n" +
+	"\x06stolen\x18\xe4\x19 \x01(\rR\x06stolen\"\xaf\x04\n" +
 	"\bStanding\x12\x17\n" +
 	"\araft_id\x18\x01 \x01(\x06R\x06raftId\x121\n" +
 	"\acharter\x18\x02 \x01(\v2\x17.lockvault.cell.CharterR\acharter\x120\n" +

@@ -269,6 +269,7 @@ func (m *Envelope) CloneVT() *Envelope {
 	r.Life = m.Life
 	r.Sure = m.Sure
 	r.Waiting = m.Waiting
+	r.Stolen = m.Stolen
 	if rhs := m.Messages; rhs != nil {
 		tmpContainer := make([]*Message, len(rhs))
 		for k, v := range rhs {
@@ -1016,6 +1017,15 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Stolen != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Stolen))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xce
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Waiting {
 		i--
 		if m.Waiting {
@@ -1691,6 +1701,9 @@ func (m *Envelope) SizeVT() (n int) {
 	}
 	if m.Waiting {
 		n += 3
+	}
+	if m.Stolen != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.Stolen))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3452,6 +3465,25 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Waiting = bool(v != 0)
+		case 3300:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stolen", wireType)
+			}
+			m.Stolen = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Stolen |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5879,6 +5911,25 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Waiting = bool(v != 0)
+		case 3300:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stolen", wireType)
+			}
+			m.Stolen = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Stolen |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

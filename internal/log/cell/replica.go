@@ -170,7 +170,7 @@ func (r *replica) leaderChanged() {
 	r.needed.Ring()
 	r.setReign(0)
 	r.pacer = pacer{}
-	r.steward = steward{}
+	r.steward = steward{since: time.Now(), stolenAt: map[uint64]uint32{}}
 	if r.lead != 0 {
 		r.config.Logger.Info("the cell has a leader", "leader", nodeOf(r.lead), "term", r.term)
 		r.heardLeader()
@@ -189,6 +189,7 @@ func (r *replica) receive(envelope *Envelope) {
 	}
 	from := r.linkTo(nodeOf(envelope.From))
 	from.heardFrom(envelope)
+	r.noteStolen(envelope)
 	if envelope.Waiting {
 		from.hurry()
 	}

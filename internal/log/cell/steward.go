@@ -23,6 +23,8 @@ const (
 // steward is a leader's work on the roster, during one term.
 type steward struct {
 	changeIndex uint64 // of the last change that it proposed
+	since       time.Time
+	stolenAt    map[uint64]uint32 // by member: see Envelope.stolen
 	ownDisk     diskWatch
 	demoted     bool // it is handing the leadership on for that reason
 }
@@ -54,7 +56,7 @@ func (r *replica) abdicate(among []vault.NodeID) {
 		if among != nil && !slices.Contains(among, nodeOf(id)) {
 			continue
 		}
-		if id != r.id && !p.IsLearner && p.Match > longest && r.healthOf(id, p) == current && r.member(nodeOf(id)) != nil && !r.slow(id) {
+		if p.Match > longest && r.mayInherit(id, p) {
 			heir, longest = id, p.Match
 		}
 	}
@@ -62,6 +64,10 @@ func (r *replica) abdicate(among []vault.NodeID) {
 		r.config.Logger.Info("handing the cell's leadership on", "member", nodeOf(heir))
 		r.raft.TransferLeader(heir)
 	}
+}
+
+func (r *replica) mayInherit(id uint64, p tracker.Progress) bool {
+	return id != r.id && !p.IsLearner && r.healthOf(id, p) == current && r.member(nodeOf(id)) != nil && !r.slow(id)
 }
 
 func (r *replica) healthOf(id uint64, p tracker.Progress) health {

@@ -20,7 +20,7 @@ const (
 	askGap = 300 * time.Millisecond
 	// A cellmate's last commit shows its pace for at least proofLife.
 	proofLife = 2 * time.Second
-	// A node has lost touch if no cellmate has answered for leastSilence, or for half of its own wait.
+	// A node has lost touch if no cellmate has answered for leastSilence and an eighth of its own wait.
 	leastSilence = 150 * time.Millisecond
 )
 
@@ -39,7 +39,8 @@ type Cellmates struct {
 // word is what a cellmate last promised.
 type word struct {
 	promise *api.Promise
-	asked   time.Time // for that promise
+	asked   time.Time     // for that promise
+	own     time.Duration // what this node promised then
 	asking  bool
 }
 
@@ -54,16 +55,16 @@ func (c *Cellmates) Promises(waited time.Duration) *api.Promises {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if time.Since(c.asked) >= max(askGap, wait/2) {
-		c.askAll()
+		c.askAll(wait)
 	}
-	reply.OutOfTouch = !c.unanswered.IsZero() && time.Since(c.unanswered) > max(leastSilence, wait/2)
+	reply.OutOfTouch = !c.unanswered.IsZero() && time.Since(c.unanswered) > leastSilence+wait/8
 	reply.Unsure = len(c.words) > 0
 	found, proofLimit := 0, cmp.Or(waited, max(proofLife, 2*wait))
 	for _, w := range c.words {
 		theirs := w.now()
 		proven := theirs != nil && time.Duration(theirs.ProofAge) < proofLimit
 		reply.Unsure = reply.Unsure && !proven
-		if !proven || !theirs.IsFarUnder(wait) {
+		if !proven || !theirs.IsFarUnder(min(wait, w.own)) { // what has slowed this node since may have slowed all
 			continue
 		}
 		if found++; rand.N(found) == 0 { // not the best, or all would crowd there
@@ -80,17 +81,18 @@ func (c *Cellmates) Own() *api.Promises {
 	return &api.Promises{Own: own}
 }
 
-// now returns the promise as it would stand if the cellmate had finished nothing since.
+// now returns the promise with the age that its proof has by now, or nil if it has none.
 func (w *word) now() *api.Promise {
 	if w.promise.GetProofAge() == 0 {
 		return nil
 	}
-	age := int64(time.Since(w.asked))
-	return &api.Promise{Node: w.promise.Node, Wait: w.promise.Wait + age/2, ProofAge: w.promise.ProofAge + age}
+	promise := w.promise.CloneVT()
+	promise.ProofAge += int64(time.Since(w.asked))
+	return promise
 }
 
 // askAll asks the entry nodes, except those on this host, which have no other processors to offer.
-func (c *Cellmates) askAll() {
+func (c *Cellmates) askAll(own time.Duration) {
 	c.asked = time.Now()
 	known, host := c.words, c.Peers.Self().Host()
 	c.words = map[vault.NodeID]*word{}
@@ -102,7 +104,7 @@ func (c *Cellmates) askAll() {
 		w := cmp.Or(known[id], new(word))
 		if c.words[id] = w; !w.asking {
 			w.asking = true
-			go c.ask(id, w)
+			go c.ask(id, w, own)
 		}
 	}
 	if c.unanswered.IsZero() && len(c.words) > 0 {
@@ -110,14 +112,14 @@ func (c *Cellmates) askAll() {
 	}
 }
 
-func (c *Cellmates) ask(id vault.NodeID, w *word) {
+func (c *Cellmates) ask(id vault.NodeID, w *word, own time.Duration) {
 	ctx, cancel := context.WithTimeout(context.Background(), site.CallTimeout)
 	defer cancel()
 	asked := time.Now()
 	reply, err := api.AskPromise.Call(ctx, c.Peers.Node(id), new(api.PromiseRequest))
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if *w = (word{promise: reply.GetOwn(), asked: asked}); err == nil {
+	if *w = (word{promise: reply.GetOwn(), asked: asked, own: own}); err == nil {
 		c.unanswered = time.Time{}
 	}
 }

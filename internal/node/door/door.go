@@ -15,6 +15,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
 const (
@@ -43,8 +44,8 @@ const (
 type Door struct {
 	small, large lane
 	// The time that each step of a small backup takes.
-	opening, storing, committing watch
-	standIns                     *rate.Limiter
+	opening, querying, storing, committing watch
+	standIns                               *rate.Limiter
 }
 
 // New returns an open door.
@@ -56,12 +57,29 @@ func New() *Door {
 	return d
 }
 
-// Open runs the first step of a backup, or says Busy before that has sent any data.
-func (d *Door) Open(ctx context.Context, step func() error) error {
+// Timed has the door time a route's calls if they are steps of a backup. It goes outermost, since a node can be slow in its checks too.
+func (d *Door) Timed(route wire.Route) wire.Route {
+	step := map[string]*watch{
+		api.Hello.Name: &d.opening, api.Begin.Name: &d.opening, api.Query.Name: &d.querying, api.Save.Name: &d.committing, api.Commit.Name: &d.committing,
+	}[route.Name]
+	if serve := route.Serve; step != nil {
+		route.Serve = func(ctx context.Context, from *vault.Identity, request wire.Message) (reply wire.Message, err error) {
+			err = step.time(func() (err error) {
+				reply, err = serve(ctx, from, request)
+				return err
+			})
+			return reply, err
+		}
+	}
+	return route
+}
+
+// Open lets a backup begin, or says Busy before that has sent any data.
+func (d *Door) Open(ctx context.Context) error {
 	if d.isJammed() && (!pace.Sleep(ctx, busyPause) || d.isJammed()) {
 		return vault.Errorf(vault.Busy, "the node has a long queue of backups")
 	}
-	return d.opening.time(step)
+	return nil
 }
 
 func (d *Door) isJammed() bool {
@@ -74,27 +92,20 @@ func (d *Door) Put(ctx context.Context, credential string, bytes int, step func(
 	if bytes >= largePutBytes {
 		return d.large.pass(ctx, credential, min(bytes, api.MaxBatchBytes), step)
 	}
-	return d.storeSmall(ctx, credential, bytes, step)
+	return d.Save(ctx, credential, bytes, step)
 }
 
-// Save runs a step that stores so many bytes and commits them, in its turn.
+// Save is Put for a step that is small by nature.
 func (d *Door) Save(ctx context.Context, credential string, bytes int, step func() error) error {
-	return d.Commit(func() error { return d.storeSmall(ctx, credential, bytes, step) })
-}
-
-// Commit runs a step that commits what is stored. It never waits, since it ends work.
-func (d *Door) Commit(step func() error) error { return d.committing.time(step) }
-
-func (d *Door) storeSmall(ctx context.Context, credential string, bytes int, step func() error) error {
 	return d.storing.time(func() error { return d.small.pass(ctx, credential, callBytes+bytes, step) })
 }
 
 // Promise returns how long the slowest step of a small backup is likely to take now.
 func (d *Door) Promise() *api.Promise {
 	storing := d.storing.wait()
-	return &api.Promise{
-		Wait: int64(max(d.opening.wait(), storing, d.committing.wait())), Storing: int64(storing), ProofAge: int64(d.committing.proofAge()),
-	}
+	slowest := max(d.opening.wait(), d.querying.wait(), storing, d.committing.wait())
+	age, took := d.committing.lastProof()
+	return &api.Promise{Wait: int64(slowest), Storing: int64(storing), ProofAge: int64(age), ProofTook: int64(took)}
 }
 
 // MayStandIn reports whether one more small backup may open an upload if it turns out slow.

@@ -95,12 +95,12 @@ func TestWhenAllIsSlowBackupsWaitAndNewOnesKeepTheirData(t *testing.T) {
 		var all sync.WaitGroup
 		all.Go(func() { crowd(t, d, 200, 100<<10, taking(15*time.Second)) })
 		time.Sleep(longestWait / 2)
-		require.NoError(t, d.Open(t.Context(), taking(0)))
+		require.NoError(t, d.Open(t.Context()))
 		require.False(t, d.MayStandIn())
 		time.Sleep(longestWait)
-		require.ErrorIs(t, d.Open(t.Context(), taking(0)), vault.Busy)
+		require.ErrorIs(t, d.Open(t.Context()), vault.Busy)
 		all.Wait()
-		require.NoError(t, d.Open(t.Context(), taking(0)))
+		require.NoError(t, d.Open(t.Context()))
 		require.True(t, d.MayStandIn())
 	})
 }

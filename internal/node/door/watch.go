@@ -19,11 +19,12 @@ const (
 //
 // A step that a later one has overtaken is slow for reasons of its own, such as a vast tree, and says nothing of the node.
 type watch struct {
-	mu       sync.Mutex
-	underWay list.List // of *timing: those that none has overtaken, the oldest first
-	usual    time.Duration
-	usualAt  time.Time
-	proof    time.Time // when the latest step that has succeeded began
+	mu        sync.Mutex
+	underWay  list.List // of *timing: those that none has overtaken, the oldest first
+	usual     time.Duration
+	usualAt   time.Time
+	proof     time.Time // when the latest step that has succeeded began
+	proofTook time.Duration
 }
 
 type timing struct {
@@ -54,7 +55,7 @@ func (w *watch) end(place *list.Element, succeeded bool) {
 		for w.underWay.Front() != place {
 			w.underWay.Remove(w.underWay.Front()).(*timing).overtaken = true
 		}
-		w.proof = own.began
+		w.proof, w.proofTook = own.began, took
 	}
 	w.underWay.Remove(place)
 	switch {
@@ -84,12 +85,12 @@ func (w *watch) oldest() time.Duration {
 	return 0
 }
 
-// proofAge returns how long ago the latest step that has succeeded began, or 0 if none has.
-func (w *watch) proofAge() time.Duration {
+// lastProof returns how long ago the latest step that has succeeded began, or 0 if none has, and how long it took.
+func (w *watch) lastProof() (age, took time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.proof.IsZero() {
-		return 0
+		return 0, 0
 	}
-	return max(time.Since(w.proof), 1)
+	return max(time.Since(w.proof), 1), w.proofTook
 }

@@ -14,13 +14,13 @@ func TestANodeThatFinishesNothingPromisesWorseByTheMoment(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := New()
 		require.Zero(t, d.Promise().ProofAge)
-		require.NoError(t, d.Commit(taking(100*time.Millisecond)))
+		require.NoError(t, d.committing.time(taking(100*time.Millisecond)))
 		require.EqualValues(t, 100*time.Millisecond, d.Promise().Wait)
 
 		var stuck sync.WaitGroup
-		stuck.Go(func() { _ = d.Commit(taking(6 * time.Second)) })
+		stuck.Go(func() { _ = d.committing.time(taking(6 * time.Second)) })
 		time.Sleep(5 * time.Second)
-		require.Error(t, d.Commit(func() error { return errors.New("refused") }))
+		require.Error(t, d.committing.time(func() error { return errors.New("refused") }))
 		require.EqualValues(t, 5*time.Second, d.Promise().Wait)
 		require.EqualValues(t, 5100*time.Millisecond, d.Promise().ProofAge)
 
@@ -36,9 +36,9 @@ func TestACommitThatOthersOvertakeSaysNothingOfTheNode(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := New()
 		var vast sync.WaitGroup
-		vast.Go(func() { _ = d.Commit(taking(time.Minute)) })
+		vast.Go(func() { _ = d.committing.time(taking(time.Minute)) })
 		time.Sleep(5 * time.Second)
-		require.NoError(t, d.Commit(taking(100*time.Millisecond)))
+		require.NoError(t, d.committing.time(taking(100*time.Millisecond)))
 		require.EqualValues(t, 100*time.Millisecond, d.Promise().Wait)
 		vast.Wait()
 		require.Zero(t, d.Promise().Wait)

@@ -17,6 +17,7 @@ import (
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/node/commit"
+	"github.com/lockvault/lockvault/internal/node/door"
 	"github.com/lockvault/lockvault/internal/node/quota"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/pki"
@@ -65,7 +66,7 @@ func withUpload(t *testing.T, test func(t *testing.T, first, second *Gateway, re
 		net := testnet.New(ctx, 1, vault.LeastWriters, map[rsm.Machine]rsm.Apply{rsm.Catalog: catalog.Apply})
 		var gateways []*Gateway
 		for _, node := range net.Nodes {
-			config := Config{Peers: node, Server: node, Log: &lagging{Log: node.Log}, Logger: slog.New(slog.DiscardHandler)}
+			config := Config{Peers: node, Server: node, Door: door.New(), Log: &lagging{Log: node.Log}, Logger: slog.New(slog.DiscardHandler)}
 			config.MapVersion, config.Clock, config.Claims = node.Map().GetVersion, new(clock.Wall), allReadable{}
 			var err error
 			config.Keys, err = keys.New(keys.Config{Peers: node, Server: node, Log: node.Log, FS: vfs.NewMem(), Dir: "/keys", Logger: config.Logger})

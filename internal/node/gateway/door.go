@@ -11,12 +11,11 @@ import (
 // These take each step of a backup through the node's door.
 
 func (g *Gateway) openAtDoor(open opener) opener {
-	return func(ctx context.Context, from *vault.Identity, request *api.BeginRequest) (reply *api.BeginReply, err error) {
-		err = g.door.Open(ctx, func() (err error) {
-			reply, err = open(ctx, from, request)
-			return err
-		})
-		return reply, err
+	return func(ctx context.Context, from *vault.Identity, request *api.BeginRequest) (*api.BeginReply, error) {
+		if err := g.door.Open(ctx); err != nil {
+			return nil, err
+		}
+		return open(ctx, from, request)
 	}
 }
 
@@ -24,14 +23,6 @@ func (g *Gateway) saveAtDoor(ctx context.Context, from *vault.Identity, request 
 	stored := len(request.Chunks.GetSealed()) + len(request.Tree) + api.TotalBytes(request.Nodes)
 	err = g.door.Save(ctx, from.Serial, stored, func() (err error) {
 		reply, err = g.save(ctx, from, request)
-		return err
-	})
-	return reply, err
-}
-
-func (g *Gateway) commitAtDoor(ctx context.Context, from *vault.Identity, request *api.CommitRequest) (reply *api.CommitReply, err error) {
-	err = g.door.Commit(func() (err error) {
-		reply, err = g.commit(ctx, from, request)
 		return err
 	})
 	return reply, err

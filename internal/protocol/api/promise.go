@@ -15,7 +15,9 @@ var AskPromise = wire.NewMethod[PromiseRequest, Promises]("upload.promise", vaul
 const moveCost = 200 * time.Millisecond
 
 // IsFarUnder reports whether the promise is worth leaving a node for, at which the wait is so long.
-func (p *Promise) IsFarUnder(wait time.Duration) bool { return 2*time.Duration(p.Wait)+moveCost < wait }
+func (p *Promise) IsFarUnder(wait time.Duration) bool {
+	return 2*time.Duration(max(p.Wait, p.ProofTook))+moveCost < wait
+}
 
 // EntryNodes is how many of a cell's nodes take its small backups, unless they are crowded.
 const EntryNodes = 4

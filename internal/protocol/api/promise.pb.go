@@ -29,7 +29,9 @@ type Promise struct {
 	Wait    int64 `protobuf:"varint,2,opt,name=wait,proto3" json:"wait,omitempty"`
 	Storing int64 `protobuf:"varint,3,opt,name=storing,proto3" json:"storing,omitempty"`
 	// How long ago the latest commit that the node has finished began. 0 if it has finished none.
-	ProofAge      int64 `protobuf:"varint,4,opt,name=proof_age,json=proofAge,proto3" json:"proof_age,omitempty"`
+	ProofAge int64 `protobuf:"varint,4,opt,name=proof_age,json=proofAge,proto3" json:"proof_age,omitempty"`
+	// How long that commit took. An idle node soon promises no wait, although its next would take as long.
+	ProofTook     int64 `protobuf:"varint,5,opt,name=proof_took,json=proofTook,proto3" json:"proof_took,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -88,6 +90,13 @@ func (x *Promise) GetStoring() int64 {
 func (x *Promise) GetProofAge() int64 {
 	if x != nil {
 		return x.ProofAge
+	}
+	return 0
+}
+
+func (x *Promise) GetProofTook() int64 {
+	if x != nil {
+		return x.ProofTook
 	}
 	return 0
 }
@@ -212,12 +221,14 @@ var File_internal_protocol_api_promise_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_promise_proto_rawDesc = "" +
 	"\n" +
-	"#internal/protocol/api/promise.proto\x12\rlockvault.api\"h\n" +
+	"#internal/protocol/api/promise.proto\x12\rlockvault.api\"\x87\x01\n" +
 	"\aPromise\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\x03R\x04wait\x12\x18\n" +
 	"\astoring\x18\x03 \x01(\x03R\astoring\x12\x1b\n" +
-	"\tproof_age\x18\x04 \x01(\x03R\bproofAge\"(\n" +
+	"\tproof_age\x18\x04 \x01(\x03R\bproofAge\x12\x1d\n" +
+	"\n" +
+	"proof_took\x18\x05 \x01(\x03R\tproofTook\"(\n" +
 	"\x0ePromiseRequest\x12\x16\n" +
 	"\x06waited\x18\x01 \x01(\x03R\x06waited\"\xa0\x01\n" +
 	"\bPromises\x12(\n" +

@@ -28,6 +28,7 @@ func (m *Promise) CloneVT() *Promise {
 	r.Wait = m.Wait
 	r.Storing = m.Storing
 	r.ProofAge = m.ProofAge
+	r.ProofTook = m.ProofTook
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -105,6 +106,11 @@ func (m *Promise) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ProofTook != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProofTook))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.ProofAge != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProofAge))
@@ -258,6 +264,9 @@ func (m *Promise) SizeVT() (n int) {
 	if m.ProofAge != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ProofAge))
 	}
+	if m.ProofTook != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ProofTook))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -400,6 +409,25 @@ func (m *Promise) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ProofAge |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProofTook", wireType)
+			}
+			m.ProofTook = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProofTook |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -760,6 +788,25 @@ func (m *Promise) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ProofAge |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProofTook", wireType)
+			}
+			m.ProofTook = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProofTook |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -17,7 +17,6 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/pace"
-	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -49,7 +48,7 @@ func slowestSmallBackup(s *nodetest.Steered) time.Duration {
 }
 
 // The first node to take a backup gets so little processor time that each call of its own takes 30 ms to make. Probes excuse such waits.
-func TestKnownBug_V10_AStarvedEntryNodeIsNotPassedOver(t *testing.T) {
+func TestV10_BackupsLeaveAStarvedEntryNodeThatPassesItsProbes(t *testing.T) {
 	t.Parallel()
 	var slowest time.Duration
 	nodetest.WithSteered(t, 1, func(_ *testing.T, s *nodetest.Steered) {
@@ -67,7 +66,8 @@ func TestKnownBug_V10_AStarvedEntryNodeIsNotPassedOver(t *testing.T) {
 		slowest = slowestSmallBackup(s)
 		s.Steer(nil)
 	})
-	knowntest.Expect(t, slowest <= nodetest.LongestStall, fmt.Sprint("no backup takes over 2 s; the slowest took ", slowest))
+	t.Log("the slowest backup took", slowest)
+	assert.LessOrEqual(t, slowest, nodetest.LongestStall)
 }
 
 // These backups begin while the nodes are idle, and then all send at once.

@@ -78,3 +78,21 @@ func TestWhenAllNodesAreSlowNoSaveIsMadeTwice(t *testing.T) {
 		require.EqualValues(t, backups, members.Load())
 	})
 }
+
+// Each node is idle between its backups, and so promises no wait.
+func TestWhenAllNodesAreSlowAndMostAreIdleNoSaveIsMadeTwice(t *testing.T) {
+	t.Parallel()
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		const backups = 20
+		var members atomic.Int64
+		s.Steer(func(h *nodetest.HeldCall) error {
+			if group, joins := h.Request.(*commit.JoinGroup); joins {
+				members.Add(int64(len(group.Keys)))
+				time.Sleep(800 * time.Millisecond)
+			}
+			return h.Send()
+		})
+		smallNight(s, backups, time.Second)
+		require.EqualValues(t, backups, members.Load())
+	})
+}
