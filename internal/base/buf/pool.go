@@ -52,7 +52,7 @@ const (
 
 var smallSpares [smallPower + 1]sync.Pool
 
-// Take returns size bytes that hold anything. Unless they are few, their capacity is at most a quarter more.
+// Take returns size bytes that hold anything. Unless they are few, their capacity is at most a quarter more, or with KeepSpares twice as much.
 func Take(size int) *Buffer {
 	if size <= smallBytes {
 		power := bits.Len(uint(max(size, 1) - 1))
@@ -72,9 +72,13 @@ func Take(size int) *Buffer {
 }
 
 func takeSpare(size int) *Buffer {
+	most := size + size/4
+	if keeping.Load() { // memory that is there already costs less than touching more
+		most = 2 * size
+	}
 	spares.Lock()
 	defer spares.Unlock()
-	for at := firstHolding(size); at < len(spares.list) && spares.list[at].capacity <= size+size/4; {
+	for at := firstHolding(size); at < len(spares.list) && spares.list[at].capacity <= most; {
 		b := spares.list[at].buffer.Value()
 		if spares.list = slices.Delete(spares.list, at, at+1); b != nil {
 			return b

@@ -49,3 +49,13 @@ func TestAKeptSpareOutlivesOneCollectionAndNoMore(t *testing.T) {
 	require.True(t, survived)
 	require.False(t, survives(2))
 }
+
+func TestAKeptSpareServesDownToHalfItsSize(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	KeepSpares()
+	defer keeping.Store(false)
+	first := Take(32 << 20)
+	first.Release()
+	require.NotSame(t, first, Take(16<<20-1))
+	require.Same(t, first, Take(16<<20))
+}

@@ -25,10 +25,15 @@ func (b *Buffer) Take(size int) (bytes []byte) {
 	if b == nil {
 		return make([]byte, size)
 	}
-	if size > len(b.spare) {
+	b.expect(size)
+	bytes, b.spare = b.spare[:size:size], b.spare[size:]
+	return bytes
+}
+
+// expect has the next so many bytes come from one piece of memory.
+func (b *Buffer) expect(size int) {
+	if b != nil && size > len(b.spare) {
 		next := buf.Take(size)
 		b.taken, b.spare = append(b.taken, next), next.Bytes[:cap(next.Bytes)]
 	}
-	bytes, b.spare = b.spare[:size:size], b.spare[size:]
-	return bytes
 }

@@ -21,6 +21,7 @@ func (g Geometry) Split(into *Buffer, id vault.PackID, slots refset.Slots, chunk
 // coded it, so a chunk that changed in memory before then gives another sum (R1).
 func (g Geometry) SplitAndSum(into *Buffer, id vault.PackID, slots refset.Slots, chunks []Chunk) (shards [][]byte, sum uint32) {
 	total, drafts := g.allPieceBytes(chunks), make([]draft, g.Shards())
+	into.expect(g.Shards() * g.ShardBytes(slots, chunks))
 	for index := range drafts {
 		drafts[index] = g.newDraft(into, id, index, slots, total)
 	}
