@@ -6,23 +6,20 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 )
 
 const (
-	// repairsAtOnce paces repair, and lets it share batches.
+	// repairsAtOnce bounds the keys that are each opened or repaired by themselves.
 	repairsAtOnce = 512
-	// repairStep is how many are begun between rests, on a node that is busy with backups.
-	repairStep = 512
+	// repairStep is how many keys are repaired together, between rests, on a node that is busy with backups. An idle one takes idleRepairStep.
+	repairStep     = 512
+	idleRepairStep = 4 * repairStep
 	// repairRun is how many neighbouring keys are repaired before any others.
 	repairRun = 16 * repairStep
 	// leastStepTime is what a step counts for, however quick: its work falls on the whole cell.
@@ -74,99 +71,43 @@ func (s *Service) noteMended(run int) {
 
 // repairAll rewrites the keys that still need it, and returns those that failed and are not lost.
 func (s *Service) repairAll(ctx context.Context, ids []vault.BackupID, needed func(*catalog.Backup) bool) (failed []vault.BackupID) {
-	var mu sync.Mutex
-	var group errgroup.Group
-	group.SetLimit(repairsAtOnce)
-	began := time.Now()
-	for i, id := range ids {
-		// A rewrite costs about as much as a small backup, and a node holds shards of most keys.
-		if i > 0 && i%repairStep == 0 && !s.urgent() {
-			s.clients.Rest(ctx, max(time.Since(began), leastStepTime))
-			began = time.Now()
+	var firstErr error
+	for len(ids) > 0 {
+		count := min(idleRepairStep, len(ids))
+		if s.clients.Busy() && !s.urgent() {
+			count = min(repairStep, count)
 		}
-		group.Go(func() (err error) {
-			if b := s.backup(id); b != nil && needed(b) {
-				err = s.Rewrite(ctx, b)
+		began, step := time.Now(), s.backupsThat(needed, ids[:count])
+		for i, err := range s.rewriteAll(ctx, step) {
+			if id := step[i].ID(); err != nil && !s.isLost(id) {
+				failed, firstErr = append(failed, id), cmp.Or(firstErr, err)
 			}
-			if err != nil && s.isLost(id) {
-				return nil
-			}
-			if err != nil {
-				mu.Lock()
-				defer mu.Unlock()
-				failed = append(failed, id)
-			}
-			return err
-		})
+		}
+		// A rewrite costs about as much as a small backup, and a node holds shards of most keys.
+		if ids = ids[count:]; len(ids) > 0 && !s.urgent() {
+			s.clients.Rest(ctx, max(time.Since(began), leastStepTime))
+		}
 	}
-	if err := group.Wait(); err != nil && ctx.Err() == nil {
-		s.Logger.Warn("some keys could not be repaired yet", "keys", len(failed), "error", err)
+	if firstErr != nil && ctx.Err() == nil {
+		s.Logger.Warn("some keys could not be repaired yet", "keys", len(failed), "error", firstErr)
 	}
 	return failed
+}
+
+// backupsThat returns the records of some of the kept backups among these.
+func (s *Service) backupsThat(needed func(*catalog.Backup) bool, ids []vault.BackupID) (backups []*catalog.Backup) {
+	state, release := s.Log.Snapshot()
+	defer release()
+	for id, r := range catalog.InTurn(state, ids) {
+		if b := catalog.Kept(r, id); b != nil && needed(b) {
+			backups = append(backups, b)
+		}
+	}
+	return backups
 }
 
 // urgent reports whether some keys may have no shard to spare at this site.
 func (s *Service) urgent() bool {
 	anyDead := slices.ContainsFunc(s.Peers.Members(), func(n *site.Node) bool { return !n.Leaving && !s.Peers.Alive(n.NodeID()) })
 	return anyDead && s.ownRepairs.Load() > 0 || s.strandedKeys.Load() > 0 && s.worstMissing.Load() >= vault.KeyParityShards
-}
-
-// Rewrite wraps a backup's key under a fresh secret at this site, and closes the
-// old one (R14). If this site cannot rebuild the key, it asks the twin, and if that cannot either, logs the loss.
-func (s *Service) Rewrite(ctx context.Context, b *catalog.Backup) error {
-	ctx, cancel := context.WithTimeout(ctx, rewriteTime)
-	defer cancel()
-	read := s.StartRead(b)
-	key, err := s.recoverKey(ctx, read)
-	if err != nil {
-		return err
-	}
-	if _, err := Unseal(&key, b.ID(), b.SealedManifest); err != nil {
-		return err
-	}
-	wrap, err := s.foundWrap(ctx, b, &key)
-	if err != nil {
-		return err
-	}
-	secret := cmp.Or(wrap.GetSecret(), newSecretName())
-	if err := s.revise(ctx, catalog.ToOpenSecret(b, secret)); err != nil {
-		return err
-	}
-	if wrap == nil {
-		got, _ := read.shards.Wait(ctx) // after an error no holder has given any
-		if wrap, err = s.rewrites.Do(ctx, rewrapped{namedKey{b.ID(), key, secret}, holdersOf(s.wrapIn(b), &got.shards)}, 1); err != nil {
-			return err
-		}
-	}
-	// An erasure that came before these shards has not destroyed them. They are useless unless the wrap is logged.
-	if err := s.Log.Barrier(ctx); err != nil {
-		return err
-	}
-	if !s.keeps(b.ID()) {
-		return catalog.NoSuchBackup(b.ID())
-	}
-	wrap.Earlier = s.earlierWraps(b)
-	return s.revise(ctx, catalog.ToSwitchSecret(b.ID(), wrap))
-}
-
-func (s *Service) keeps(id vault.BackupID) (kept bool) {
-	s.Log.View(func(state rsm.Reader) { kept = s.keysOf(state, id) != nil })
-	return kept
-}
-
-// revise logs a command in one with those of other repairs, so that every replica sums their changes together.
-func (s *Service) revise(ctx context.Context, command *catalog.Command) error {
-	result, err := s.revisions.Do(ctx, command, 1)
-	if err != nil {
-		return err
-	}
-	return result.Err()
-}
-
-func (s *Service) logRevisions(ctx context.Context, commands []*catalog.Command) ([]*catalog.Result, error) {
-	raw, err := s.Log.Propose(ctx, rsm.Catalog, catalog.BatchOf(commands).Encode())
-	if err != nil {
-		return nil, err
-	}
-	return catalog.ParseResults(raw)
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
@@ -32,11 +33,11 @@ func (s *Service) ownLacks() []vault.BackupID {
 	defer release()
 	firstOf := func(runs ...[]vault.BackupID) (ids []vault.BackupID) {
 		for _, run := range runs {
-			for _, id := range run {
+			for id, r := range catalog.InTurn(state, run) {
 				if len(ids) == maxLacksListed {
 					return ids
 				}
-				if b := s.keysOf(state, id); b != nil && s.lacks(b) {
+				if b := s.keysOf(r, id); b != nil && s.lacks(b) {
 					ids = append(ids, id)
 				}
 			}
@@ -117,8 +118,8 @@ func (s *Service) reportRepairs(report *api.NodeReport) {
 	lackers, _ := s.askLacks(context.Background(), lackTimeout)
 	state, release := s.Log.Snapshot()
 	defer release()
-	for _, id := range slices.SortedFunc(maps.Keys(lackers), compareIDs) {
-		wrap, nodes := s.wrapIn(s.keysOf(state, id)), lackers[id]
+	for id, r := range catalog.InTurn(state, slices.SortedFunc(maps.Keys(lackers), compareIDs)) {
+		wrap, nodes := s.wrapIn(s.keysOf(r, id)), lackers[id]
 		if wrap == nil {
 			continue
 		}
