@@ -134,7 +134,10 @@ func decode[T any, P record[T]](raw []byte) *T {
 func fieldsOf(raw []byte) iter.Seq2[protowire.Number, []byte] {
 	return func(yield func(protowire.Number, []byte) bool) {
 		for len(raw) > 0 {
-			number, _, size := protowire.ConsumeField(raw)
+			number, size := shortField(raw)
+			if size == 0 {
+				number, _, size = protowire.ConsumeField(raw)
+			}
 			if size < 0 {
 				mustDecode(protowire.ParseError(size))
 			}
@@ -144,6 +147,20 @@ func fieldsOf(raw []byte) iter.Seq2[protowire.Number, []byte] {
 			raw = raw[size:]
 		}
 	}
+}
+
+// shortField is protowire.ConsumeField, inlined, for the usual field: a tag of one byte, and a number or a length of one. It gives 0 for any other.
+func shortField(raw []byte) (_ protowire.Number, size int) {
+	if len(raw) < 2 || raw[0]|raw[1] >= 0x80 {
+		return 0, 0
+	}
+	switch kind := protowire.Type(raw[0] & 7); {
+	case kind == protowire.VarintType:
+		size = 2
+	case kind == protowire.BytesType && 2+int(raw[1]) <= len(raw):
+		size = 2 + int(raw[1])
+	}
+	return protowire.Number(raw[0] >> 3), size
 }
 
 func mustDecode(err error) {

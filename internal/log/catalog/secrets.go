@@ -39,7 +39,13 @@ func storedKeys(r rsm.Reader, id vault.BackupID, s vault.Site) *Backup {
 	if raw == nil {
 		return nil
 	}
-	b := &Backup{Wraps: make([]*Wrap, 0, vault.Sites)}
+	all := new(struct { // in one allocation
+		backup Backup
+		wraps  [vault.Sites]*Wrap
+		wrap   Wrap
+	})
+	b := &all.backup
+	b.Wraps = all.wraps[:0]
 	for number, value := range fieldsOf(raw) {
 		switch number {
 		case idField:
@@ -47,7 +53,8 @@ func storedKeys(r rsm.Reader, id vault.BackupID, s vault.Site) *Backup {
 		case wrapsField:
 			var wrap *Wrap
 			if encoded, _ := protowire.ConsumeBytes(value); len(b.Wraps) == int(s) {
-				wrap = decode[Wrap](encoded)
+				wrap = &all.wrap
+				mustDecode(wrap.UnmarshalVTUnsafe(withoutEarlier(encoded)))
 			}
 			b.Wraps = append(b.Wraps, wrap)
 		case freshField:
@@ -57,6 +64,19 @@ func storedKeys(r rsm.Reader, id vault.BackupID, s vault.Site) *Backup {
 		}
 	}
 	return b
+}
+
+// withoutEarlier returns an encoded wrap up to the wraps that it has replaced, which are its last field.
+func withoutEarlier(wrap []byte) []byte {
+	const earlierField = 920
+	length := 0
+	for number, value := range fieldsOf(wrap) {
+		if number == earlierField {
+			break
+		}
+		length += protowire.SizeTag(number) + len(value)
+	}
+	return wrap[:length]
 }
 
 // CheckHolders fails as Busy if this cell has barred a node of the wraps, which may thus leave with its shard (R14).

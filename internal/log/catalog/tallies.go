@@ -86,6 +86,8 @@ type tallyItem struct {
 	standing                            standing
 	secret                              uint64
 	placement                           Placement
+	// unsummarized leaves the standing out.
+	unsummarized bool
 }
 
 func (m *machine) itemOf(b *Backup) tallyItem {
@@ -108,6 +110,8 @@ func (m *machine) retally(id vault.BackupID, before func() tallyItem, b *Backup)
 		return
 	}
 	if was, is := before(), m.itemOf(b); was != is {
+		alike := was.exists && is.exists && was.standing == is.standing // as when a key is repaired
+		was.unsummarized, is.unsummarized = alike, alike
 		m.tally(id, was, tally.Digest.Negated)
 		m.tally(id, is, asItIs)
 	}
@@ -126,7 +130,10 @@ func (m *machine) tally(id vault.BackupID, item tallyItem, signed func(tally.Dig
 		tally.AddTo(m, unidentifiedKey, signed(tally.Digest{Count: 1}))
 	}
 	var summary [SummarySize]byte
-	change := tallyChange{at: RangeOf(id), summaries: signed(tally.Of(item.standing.appendSummary(summary[:0], id)))}
+	change := tallyChange{at: RangeOf(id)}
+	if !item.unsummarized {
+		change.summaries = signed(tally.Of(item.standing.appendSummary(summary[:0], id)))
+	}
 	if item.kept {
 		change.placement, change.secrets = item.placement, signed(SecretDigest(id, item.secret))
 	}
