@@ -88,6 +88,8 @@ type Listing struct {
 
 	// seriesBefore is the date of its series' last backup before it, if the source saved something else in between.
 	seriesBefore time.Time
+	// leftOut is that of its page, if it is the first of an abridged one.
+	leftOut []*api.LeftOut
 }
 
 // Hold is a legal hold. While one stands, a backup can neither be erased nor expire.
@@ -172,6 +174,9 @@ func (c *Client) merge(ctx context.Context, request *api.ListRequest, ask pager)
 				return
 			}
 			oldest := slices.MinFunc(pages, func(a, b *cellPage) int {
+				if order := cmp.Compare(a.Backups[0].Source, b.Backups[0].Source); order != 0 && request.Abridged != nil {
+					return order
+				}
 				// A cell's positions stay ahead of its dates after its clocks have been fast. A source's newest goes by them all the same.
 				if first, second := a.Backups[0].Created, b.Backups[0].Created; first != second && request.Source == "" && !request.Erased {
 					return cmp.Compare(first, second)
@@ -182,6 +187,7 @@ func (c *Client) merge(ctx context.Context, request *api.ListRequest, ask pager)
 			if listing, err = listingOf(oldest.Backups[0]); err != nil {
 				break
 			}
+			listing.leftOut, oldest.LeftOut = oldest.LeftOut, nil
 			if listing.Alone = oldest.Alone; len(oldest.details) > 0 {
 				listing.setDetails(oldest.details[0])
 				oldest.details = oldest.details[1:]

@@ -90,6 +90,9 @@ func (h *Holds) Listing(b *Backup) *api.Backup {
 	return listing
 }
 
+// MayCover reports whether Of may give more for one of a source's backups than its record has.
+func (h *Holds) MayCover(source string) bool { return len(h.lone) > 0 || len(h.On(source)) > 0 }
+
 // HasLone reports whether a backup has a lone hold of a name.
 func (h *Holds) HasLone(id vault.BackupID, name string) bool {
 	return slices.ContainsFunc(h.lone[id], func(hold *api.Hold) bool { return hold.Name == name })

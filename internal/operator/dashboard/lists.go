@@ -188,16 +188,19 @@ func sources(page *listPage, made *report.Report, r *http.Request) bool {
 
 func protected(page *listPage, made *report.Report, r *http.Request) bool {
 	var all []report.Protected
+	var count int
 	switch r.PathValue("kind") {
 	case "locked":
 		page.Title, page.Export, all = "Locked backups", "/locks.csv", made.Catalogue.Locked
+		count = made.Locks.Locked
 	case "held":
 		page.Title, page.Export, all = "Backups on hold", "/holds.csv", made.Catalogue.Held
+		count = made.Locks.Held
 		page.Partial = len(made.Partial) > 0
 	default:
 		return false
 	}
-	if len(all) == report.MaxProtected {
+	if len(all) < count {
 		page.Note = "These are the newest " + human.Count(len(all), "backup") + ". A source's page has all of its own."
 	}
 	if name := page.narrowBy(r, "hold"); name != "" {

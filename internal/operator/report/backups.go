@@ -2,6 +2,7 @@ package report
 
 import (
 	"context"
+	"iter"
 	"time"
 
 	"github.com/lockvault/lockvault/client"
@@ -21,15 +22,33 @@ type Backup struct {
 // EachBackup visits a source's saved backups, or with no source all, oldest first, and then the parked ones. now is by the cluster's clocks.
 // Each has the holds of both sites, but for any site of which unheard tells.
 func EachBackup(ctx context.Context, cluster Cluster, source string, now time.Time, visit func(Backup)) (unheard []string, _ error) {
+	return eachBackup(ctx, cluster, source, now, nil, visit)
+}
+
+// abridger is a Cluster that can leave old backups out.
+type abridger interface {
+	ListAbridged(context.Context, client.Abridgement) iter.Seq2[*client.Listing, error]
+}
+
+var _ abridger = (*client.Client)(nil)
+
+// eachBackup is EachBackup, which with an abridgement may leave some out.
+func eachBackup(ctx context.Context, cluster Cluster, source string, now time.Time, short *client.Abridgement, visit func(Backup)) (unheard []string, _ error) {
 	unshared, err := cluster.Unshared(ctx, source)
 	if err != nil {
 		return nil, err
+	}
+	var listings iter.Seq2[*client.Listing, error]
+	if from, can := cluster.(abridger); can && short != nil && len(unshared.Holds) == 0 { // those holds may be on any backup
+		listings = from.ListAbridged(ctx, *short)
+	} else {
+		listings = cluster.List(ctx, source)
 	}
 	stillParked := map[client.BackupID]bool{}
 	for _, l := range unshared.Parked {
 		stillParked[l.ID] = true
 	}
-	err = eachSaved(ctx, cluster, source, now, func(b Backup) {
+	err = eachSaved(ctx, cluster, listings, now, func(b Backup) {
 		delete(stillParked, b.ID)
 		b.Holds = unshared.HoldsOn(b.Listing)
 		visit(b)
@@ -45,7 +64,7 @@ func EachBackup(ctx context.Context, cluster Cluster, source string, now time.Ti
 	return unshared.Unheard, nil
 }
 
-func eachSaved(ctx context.Context, cluster Cluster, source string, now time.Time, visit func(Backup)) error {
+func eachSaved(ctx context.Context, cluster Cluster, listings iter.Seq2[*client.Listing, error], now time.Time, visit func(Backup)) error {
 	var waiting []*client.Listing
 	flush := func() error {
 		var locked []client.BackupID
@@ -64,7 +83,7 @@ func eachSaved(ctx context.Context, cluster Cluster, source string, now time.Tim
 		waiting = waiting[:0]
 		return nil
 	}
-	for listing, err := range cluster.List(ctx, source) {
+	for listing, err := range listings {
 		if waiting = append(waiting, listing); err == nil && len(waiting) == api.MaxLocksAtOnce {
 			err = flush()
 		}

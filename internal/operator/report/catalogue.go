@@ -12,6 +12,9 @@ import (
 // MaxProtected bounds each of a catalogue's lists of backups.
 const MaxProtected = 200_000
 
+// maxCatalogued is how many backups a catalogue reads in full. In a larger cluster, Locked has only those of the last two months.
+const maxCatalogued = 5 * MaxProtected
+
 // Catalogue is what a dashboard lets people look through, beyond a report's findings.
 type Catalogue struct {
 	// Sources has every source, by name.
@@ -29,7 +32,9 @@ type Catalogue struct {
 	Unread []string
 	Lacks  struct{ Holds, Approvals, Jobs, Machines bool }
 
-	apart bool // some listing came from a site that was out of touch with the other
+	// oldBefore is set if backups before that date are not all listed, and come in no order.
+	oldBefore time.Time
+	apart     bool // some listing came from a site that was out of touch with the other
 }
 
 // Summary is one source with its standing.
@@ -65,9 +70,12 @@ type Protected struct {
 func (c *Catalogue) add(l Backup, source string) {
 	c.apart = c.apart || l.Alone
 	keep := func(list []Protected) []Protected {
-		return append(list[max(len(list)+1-MaxProtected, 0):], Protected{l.ID, source, l.Created, l.LockEnds, l.LogicalBytes, l.Holds})
+		if len(list) == 2*MaxProtected {
+			list = c.newest(list)
+		}
+		return append(list, Protected{l.ID, source, l.Created, l.LockEnds, l.LogicalBytes, l.Holds})
 	}
-	if !l.LockEnds.IsZero() {
+	if !l.LockEnds.IsZero() && !l.Created.Before(c.oldBefore) {
 		c.Locked = keep(c.Locked)
 	}
 	if len(l.Holds) > 0 {
@@ -76,10 +84,19 @@ func (c *Catalogue) add(l Backup, source string) {
 	}
 }
 
+// newest returns the last MaxProtected, in the same memory.
+func (c *Catalogue) newest(list []Protected) []Protected {
+	if !c.oldBefore.IsZero() {
+		slices.SortStableFunc(list, func(a, b Protected) int { return a.Created.Compare(b.Created) })
+	}
+	return slices.Delete(list, 0, max(len(list)-MaxProtected, 0))
+}
+
 func (c *Catalogue) finish(p *plan) {
 	c.Machines = p.machines
 	c.sumUpJobs(p.jobs)
 	slices.SortFunc(c.Sources, func(a, b Summary) int { return cmp.Compare(a.Name, b.Name) })
+	c.Locked, c.Held = slices.Clone(c.newest(c.Locked)), slices.Clone(c.newest(c.Held))
 	slices.Reverse(c.Locked)
 	slices.Reverse(c.Held)
 }

@@ -187,7 +187,7 @@ func (r *Report) ErasuresIn(state string) (count int) {
 	return count
 }
 
-// Make reads every listing once. Days and hours are those of zone.
+// Make reads the listings of the last two months, and a few of each job's older ones. Days and hours are those of zone.
 func Make(ctx context.Context, cluster Cluster, window Period, zone *time.Location) (*Report, error) {
 	return build(ctx, cluster, window, zone, nil)
 }
@@ -217,7 +217,7 @@ func build(ctx context.Context, cluster Cluster, window Period, zone *time.Locat
 	}
 	t.readPlan(ctx, cluster)
 	t.expectCredited(credentials)
-	unheard, err := EachBackup(ctx, cluster, "", t.Made, t.add)
+	unheard, err := eachBackup(ctx, cluster, "", t.Made, t.abridgement(status), t.add)
 	if err != nil {
 		return nil, fmt.Errorf("list the backups: %w", err)
 	}

@@ -142,6 +142,26 @@ func (t *tally) add(b Backup) {
 	t.Window.add(l)
 }
 
+// abridgement returns what may be left out without changing the report, or nil. A job counts as running by its backups of the
+// last RunningWindow, and a central one is judged by the runs that it owed up to twice longestRest before the window.
+func (t *tally) abridgement(status *client.Status) *client.Abridgement {
+	before := earlier(t.Made.Add(-client.RunningWindow), t.Window.From.Add(-2*longestRest)).Add(-24 * time.Hour)
+	if t.Catalogue != nil {
+		if !slices.ContainsFunc(status.Sites, func(site client.SiteStatus) bool { return site.Backups > maxCatalogued }) {
+			return nil
+		}
+		t.Catalogue.oldBefore = before
+	}
+	return &client.Abridgement{Before: before, LocksAfter: t.Made.Add(Near + time.Millisecond), Unlisted: t.addUnlisted}
+}
+
+func (t *tally) addUnlisted(left client.Unlisted) {
+	t.source(left.Source).backups += int(left.Backups)
+	t.Space.Backups += int(left.Backups)
+	t.Space.LogicalBytes = plus(t.Space.LogicalBytes, left.LogicalBytes)
+	t.Locks.Locked += int(left.Locked)
+}
+
 // savesNothing reports whether a listing is a bucket's delete marker or empty object. Records below level 4 do not tell the two apart.
 func savesNothing(l *client.Listing) bool {
 	return l.DeleteMarker || api.IsBucket(l.Source) && l.LogicalBytes == 0

@@ -51,7 +51,9 @@ type ListRequest struct {
 	// Level 3, between nodes: only a precedent of this series.
 	Series uint32 `protobuf:"fixed32,961,opt,name=series,proto3" json:"series,omitempty"`
 	// Level 4, between nodes: only a precedent of this line.
-	Line          *Line `protobuf:"bytes,1100,opt,name=line,proto3" json:"line,omitempty"`
+	Line *Line `protobuf:"bytes,1100,opt,name=line,proto3" json:"line,omitempty"`
+	// Level 4, with nothing but after and limit: only the old backups that a summary needs, source by source.
+	Abridged      *Abridgement `protobuf:"bytes,3400,opt,name=abridged,proto3" json:"abridged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -184,6 +186,137 @@ func (x *ListRequest) GetLine() *Line {
 	return nil
 }
 
+func (x *ListRequest) GetAbridged() *Abridgement {
+	if x != nil {
+		return x.Abridged
+	}
+	return nil
+}
+
+// Abridgement has dates, in Unix milliseconds.
+type Abridgement struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A backup is old if its order, in microseconds, is before this.
+	Before int64 `protobuf:"varint,1,opt,name=before,proto3" json:"before,omitempty"`
+	// A lock that ends from this date on is only counted.
+	LocksAfter    int64 `protobuf:"varint,2,opt,name=locks_after,json=locksAfter,proto3" json:"locks_after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Abridgement) Reset() {
+	*x = Abridgement{}
+	mi := &file_internal_protocol_api_catalog_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Abridgement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Abridgement) ProtoMessage() {}
+
+func (x *Abridgement) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_api_catalog_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Abridgement.ProtoReflect.Descriptor instead.
+func (*Abridgement) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_api_catalog_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Abridgement) GetBefore() int64 {
+	if x != nil {
+		return x.Before
+	}
+	return 0
+}
+
+func (x *Abridgement) GetLocksAfter() int64 {
+	if x != nil {
+		return x.LocksAfter
+	}
+	return 0
+}
+
+// LeftOut counts a source's old backups that an abridged page does not list.
+type LeftOut struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Source        string                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	Backups       uint64                 `protobuf:"varint,2,opt,name=backups,proto3" json:"backups,omitempty"`
+	Locked        uint64                 `protobuf:"varint,3,opt,name=locked,proto3" json:"locked,omitempty"`
+	LogicalBytes  uint64                 `protobuf:"varint,4,opt,name=logical_bytes,json=logicalBytes,proto3" json:"logical_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeftOut) Reset() {
+	*x = LeftOut{}
+	mi := &file_internal_protocol_api_catalog_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeftOut) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeftOut) ProtoMessage() {}
+
+func (x *LeftOut) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_api_catalog_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeftOut.ProtoReflect.Descriptor instead.
+func (*LeftOut) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_api_catalog_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LeftOut) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *LeftOut) GetBackups() uint64 {
+	if x != nil {
+		return x.Backups
+	}
+	return 0
+}
+
+func (x *LeftOut) GetLocked() uint64 {
+	if x != nil {
+		return x.Locked
+	}
+	return 0
+}
+
+func (x *LeftOut) GetLogicalBytes() uint64 {
+	if x != nil {
+		return x.LogicalBytes
+	}
+	return 0
+}
+
 type ListReply struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Backups []*Backup              `protobuf:"bytes,1,rep,name=backups,proto3" json:"backups,omitempty"`
@@ -194,14 +327,15 @@ type ListReply struct {
 	// As in OpenReply.
 	Alone bool `protobuf:"varint,20,opt,name=alone,proto3" json:"alone,omitempty"`
 	// Either site has a backup of the source in this cell, if only one that is running, parked or held back.
-	Begun         bool `protobuf:"varint,960,opt,name=begun,proto3" json:"begun,omitempty"`
+	Begun         bool       `protobuf:"varint,960,opt,name=begun,proto3" json:"begun,omitempty"`
+	LeftOut       []*LeftOut `protobuf:"bytes,3400,rep,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListReply) Reset() {
 	*x = ListReply{}
-	mi := &file_internal_protocol_api_catalog_proto_msgTypes[1]
+	mi := &file_internal_protocol_api_catalog_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -213,7 +347,7 @@ func (x *ListReply) String() string {
 func (*ListReply) ProtoMessage() {}
 
 func (x *ListReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_catalog_proto_msgTypes[1]
+	mi := &file_internal_protocol_api_catalog_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -226,7 +360,7 @@ func (x *ListReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReply.ProtoReflect.Descriptor instead.
 func (*ListReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_catalog_proto_rawDescGZIP(), []int{1}
+	return file_internal_protocol_api_catalog_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ListReply) GetBackups() []*Backup {
@@ -271,6 +405,13 @@ func (x *ListReply) GetBegun() bool {
 	return false
 }
 
+func (x *ListReply) GetLeftOut() []*LeftOut {
+	if x != nil {
+		return x.LeftOut
+	}
+	return nil
+}
+
 // ChangeRequest locks, holds, releases or erases. Any node takes it.
 type ChangeRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -288,7 +429,7 @@ type ChangeRequest struct {
 
 func (x *ChangeRequest) Reset() {
 	*x = ChangeRequest{}
-	mi := &file_internal_protocol_api_catalog_proto_msgTypes[2]
+	mi := &file_internal_protocol_api_catalog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -300,7 +441,7 @@ func (x *ChangeRequest) String() string {
 func (*ChangeRequest) ProtoMessage() {}
 
 func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_catalog_proto_msgTypes[2]
+	mi := &file_internal_protocol_api_catalog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -313,7 +454,7 @@ func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_catalog_proto_rawDescGZIP(), []int{2}
+	return file_internal_protocol_api_catalog_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ChangeRequest) GetBackup() []byte {
@@ -374,7 +515,7 @@ type ChangeReply struct {
 
 func (x *ChangeReply) Reset() {
 	*x = ChangeReply{}
-	mi := &file_internal_protocol_api_catalog_proto_msgTypes[3]
+	mi := &file_internal_protocol_api_catalog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -386,7 +527,7 @@ func (x *ChangeReply) String() string {
 func (*ChangeReply) ProtoMessage() {}
 
 func (x *ChangeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_catalog_proto_msgTypes[3]
+	mi := &file_internal_protocol_api_catalog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -399,7 +540,7 @@ func (x *ChangeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeReply.ProtoReflect.Descriptor instead.
 func (*ChangeReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_catalog_proto_rawDescGZIP(), []int{3}
+	return file_internal_protocol_api_catalog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ChangeReply) GetRefused() uint32 {
@@ -439,7 +580,7 @@ type ReceiptRequest struct {
 
 func (x *ReceiptRequest) Reset() {
 	*x = ReceiptRequest{}
-	mi := &file_internal_protocol_api_catalog_proto_msgTypes[4]
+	mi := &file_internal_protocol_api_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -451,7 +592,7 @@ func (x *ReceiptRequest) String() string {
 func (*ReceiptRequest) ProtoMessage() {}
 
 func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_catalog_proto_msgTypes[4]
+	mi := &file_internal_protocol_api_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -464,7 +605,7 @@ func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptRequest.ProtoReflect.Descriptor instead.
 func (*ReceiptRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_catalog_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_api_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReceiptRequest) GetBackup() []byte {
@@ -489,7 +630,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_protocol_api_catalog_proto_msgTypes[5]
+	mi := &file_internal_protocol_api_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -501,7 +642,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_catalog_proto_msgTypes[5]
+	mi := &file_internal_protocol_api_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -514,7 +655,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_catalog_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_api_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Receipt) GetBackup() []byte {
@@ -563,7 +704,7 @@ type Signature struct {
 
 func (x *Signature) Reset() {
 	*x = Signature{}
-	mi := &file_internal_protocol_api_catalog_proto_msgTypes[6]
+	mi := &file_internal_protocol_api_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -575,7 +716,7 @@ func (x *Signature) String() string {
 func (*Signature) ProtoMessage() {}
 
 func (x *Signature) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_catalog_proto_msgTypes[6]
+	mi := &file_internal_protocol_api_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -588,7 +729,7 @@ func (x *Signature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signature.ProtoReflect.Descriptor instead.
 func (*Signature) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_catalog_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_api_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Signature) GetCertificate() []byte {
@@ -620,7 +761,7 @@ type TrailRequest struct {
 
 func (x *TrailRequest) Reset() {
 	*x = TrailRequest{}
-	mi := &file_internal_protocol_api_catalog_proto_msgTypes[7]
+	mi := &file_internal_protocol_api_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -632,7 +773,7 @@ func (x *TrailRequest) String() string {
 func (*TrailRequest) ProtoMessage() {}
 
 func (x *TrailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_catalog_proto_msgTypes[7]
+	mi := &file_internal_protocol_api_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -645,7 +786,7 @@ func (x *TrailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrailRequest.ProtoReflect.Descriptor instead.
 func (*TrailRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_catalog_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_api_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TrailRequest) GetOrigin() uint32 {
@@ -685,7 +826,7 @@ type TrailReply struct {
 
 func (x *TrailReply) Reset() {
 	*x = TrailReply{}
-	mi := &file_internal_protocol_api_catalog_proto_msgTypes[8]
+	mi := &file_internal_protocol_api_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -697,7 +838,7 @@ func (x *TrailReply) String() string {
 func (*TrailReply) ProtoMessage() {}
 
 func (x *TrailReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_api_catalog_proto_msgTypes[8]
+	mi := &file_internal_protocol_api_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -710,7 +851,7 @@ func (x *TrailReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrailReply.ProtoReflect.Descriptor instead.
 func (*TrailReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_api_catalog_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_api_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TrailReply) GetEntries() [][]byte {
@@ -752,7 +893,7 @@ var File_internal_protocol_api_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_catalog_proto_rawDesc = "" +
 	"\n" +
-	"#internal/protocol/api/catalog.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\x1a\"internal/protocol/api/ticket.proto\"\xfd\x02\n" +
+	"#internal/protocol/api/catalog.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\x1a\"internal/protocol/api/ticket.proto\"\xb6\x03\n" +
 	"\vListRequest\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\fR\x05after\x12\x14\n" +
@@ -767,7 +908,17 @@ const file_internal_protocol_api_catalog_proto_rawDesc = "" +
 	"\x06parked\x18\xcc\x03 \x01(\bR\x06parked\x12\x15\n" +
 	"\x05begun\x18\xc0\a \x01(\bR\x05begun\x12\x17\n" +
 	"\x06series\x18\xc1\a \x01(\aR\x06series\x12(\n" +
-	"\x04line\x18\xcc\b \x01(\v2\x13.lockvault.api.LineR\x04line\"\xbc\x01\n" +
+	"\x04line\x18\xcc\b \x01(\v2\x13.lockvault.api.LineR\x04line\x127\n" +
+	"\babridged\x18\xc8\x1a \x01(\v2\x1a.lockvault.api.AbridgementR\babridged\"F\n" +
+	"\vAbridgement\x12\x16\n" +
+	"\x06before\x18\x01 \x01(\x03R\x06before\x12\x1f\n" +
+	"\vlocks_after\x18\x02 \x01(\x03R\n" +
+	"locksAfter\"x\n" +
+	"\aLeftOut\x12\x16\n" +
+	"\x06source\x18\x01 \x01(\tR\x06source\x12\x18\n" +
+	"\abackups\x18\x02 \x01(\x04R\abackups\x12\x16\n" +
+	"\x06locked\x18\x03 \x01(\x04R\x06locked\x12#\n" +
+	"\rlogical_bytes\x18\x04 \x01(\x04R\flogicalBytes\"\xf0\x01\n" +
 	"\tListReply\x12/\n" +
 	"\abackups\x18\x01 \x03(\v2\x15.lockvault.api.BackupR\abackups\x12\x1c\n" +
 	"\tpositions\x18\x02 \x03(\fR\tpositions\x12\x12\n" +
@@ -775,7 +926,8 @@ const file_internal_protocol_api_catalog_proto_rawDesc = "" +
 	"\vmap_version\x18\x04 \x01(\x04R\n" +
 	"mapVersion\x12\x14\n" +
 	"\x05alone\x18\x14 \x01(\bR\x05alone\x12\x15\n" +
-	"\x05begun\x18\xc0\a \x01(\bR\x05begun\"\xdc\x01\n" +
+	"\x05begun\x18\xc0\a \x01(\bR\x05begun\x122\n" +
+	"\bleft_out\x18\xc8\x1a \x03(\v2\x16.lockvault.api.LeftOutR\aleftOut\"\xdc\x01\n" +
 	"\rChangeRequest\x12\x16\n" +
 	"\x06backup\x18\x01 \x01(\fR\x06backup\x12'\n" +
 	"\x04lock\x18\x03 \x01(\v2\x13.lockvault.api.SpanR\x04lock\x12\x12\n" +
@@ -827,37 +979,41 @@ func file_internal_protocol_api_catalog_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_api_catalog_proto_rawDescData
 }
 
-var file_internal_protocol_api_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_protocol_api_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_protocol_api_catalog_proto_goTypes = []any{
 	(*ListRequest)(nil),    // 0: lockvault.api.ListRequest
-	(*ListReply)(nil),      // 1: lockvault.api.ListReply
-	(*ChangeRequest)(nil),  // 2: lockvault.api.ChangeRequest
-	(*ChangeReply)(nil),    // 3: lockvault.api.ChangeReply
-	(*ReceiptRequest)(nil), // 4: lockvault.api.ReceiptRequest
-	(*Receipt)(nil),        // 5: lockvault.api.Receipt
-	(*Signature)(nil),      // 6: lockvault.api.Signature
-	(*TrailRequest)(nil),   // 7: lockvault.api.TrailRequest
-	(*TrailReply)(nil),     // 8: lockvault.api.TrailReply
-	(*Line)(nil),           // 9: lockvault.api.Line
-	(*Backup)(nil),         // 10: lockvault.api.Backup
-	(*Span)(nil),           // 11: lockvault.api.Span
-	(*Hold)(nil),           // 12: lockvault.api.Hold
-	(*Ticket)(nil),         // 13: lockvault.api.Ticket
+	(*Abridgement)(nil),    // 1: lockvault.api.Abridgement
+	(*LeftOut)(nil),        // 2: lockvault.api.LeftOut
+	(*ListReply)(nil),      // 3: lockvault.api.ListReply
+	(*ChangeRequest)(nil),  // 4: lockvault.api.ChangeRequest
+	(*ChangeReply)(nil),    // 5: lockvault.api.ChangeReply
+	(*ReceiptRequest)(nil), // 6: lockvault.api.ReceiptRequest
+	(*Receipt)(nil),        // 7: lockvault.api.Receipt
+	(*Signature)(nil),      // 8: lockvault.api.Signature
+	(*TrailRequest)(nil),   // 9: lockvault.api.TrailRequest
+	(*TrailReply)(nil),     // 10: lockvault.api.TrailReply
+	(*Line)(nil),           // 11: lockvault.api.Line
+	(*Backup)(nil),         // 12: lockvault.api.Backup
+	(*Span)(nil),           // 13: lockvault.api.Span
+	(*Hold)(nil),           // 14: lockvault.api.Hold
+	(*Ticket)(nil),         // 15: lockvault.api.Ticket
 }
 var file_internal_protocol_api_catalog_proto_depIdxs = []int32{
-	9,  // 0: lockvault.api.ListRequest.line:type_name -> lockvault.api.Line
-	10, // 1: lockvault.api.ListReply.backups:type_name -> lockvault.api.Backup
-	11, // 2: lockvault.api.ChangeRequest.lock:type_name -> lockvault.api.Span
-	12, // 3: lockvault.api.ChangeRequest.seen:type_name -> lockvault.api.Hold
-	13, // 4: lockvault.api.ChangeRequest.ticket:type_name -> lockvault.api.Ticket
-	10, // 5: lockvault.api.ChangeReply.backup:type_name -> lockvault.api.Backup
-	5,  // 6: lockvault.api.ChangeReply.receipt:type_name -> lockvault.api.Receipt
-	6,  // 7: lockvault.api.Receipt.signatures:type_name -> lockvault.api.Signature
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	11, // 0: lockvault.api.ListRequest.line:type_name -> lockvault.api.Line
+	1,  // 1: lockvault.api.ListRequest.abridged:type_name -> lockvault.api.Abridgement
+	12, // 2: lockvault.api.ListReply.backups:type_name -> lockvault.api.Backup
+	2,  // 3: lockvault.api.ListReply.left_out:type_name -> lockvault.api.LeftOut
+	13, // 4: lockvault.api.ChangeRequest.lock:type_name -> lockvault.api.Span
+	14, // 5: lockvault.api.ChangeRequest.seen:type_name -> lockvault.api.Hold
+	15, // 6: lockvault.api.ChangeRequest.ticket:type_name -> lockvault.api.Ticket
+	12, // 7: lockvault.api.ChangeReply.backup:type_name -> lockvault.api.Backup
+	7,  // 8: lockvault.api.ChangeReply.receipt:type_name -> lockvault.api.Receipt
+	8,  // 9: lockvault.api.Receipt.signatures:type_name -> lockvault.api.Signature
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_api_catalog_proto_init() }
@@ -873,7 +1029,7 @@ func file_internal_protocol_api_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_api_catalog_proto_rawDesc), len(file_internal_protocol_api_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

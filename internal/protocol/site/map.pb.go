@@ -608,7 +608,7 @@ type Settings struct {
 	ErasuresPerDay uint32 `protobuf:"varint,700,opt,name=erasures_per_day,json=erasuresPerDay,proto3" json:"erasures_per_day,omitempty"`
 	// Level 4. Absent if the cluster has none.
 	Tiebreaker *Tiebreaker `protobuf:"bytes,1500,opt,name=tiebreaker,proto3" json:"tiebreaker,omitempty"`
-	// Level 4. The cluster was made at that level or later, so release 0.3.0 has not moved any of its sources. It never changes.
+	// Level 4. No cell holds backups of a source that release 0.3.0 moved away: the cluster is younger, or `upgrade finish` found none.
 	SourcesUnmoved bool `protobuf:"varint,2800,opt,name=sources_unmoved,json=sourcesUnmoved,proto3" json:"sources_unmoved,omitempty"`
 	// Level 4. Refsets become differences, and cleanup saves its marks, however small they are. It lets tests with little data
 	// reach that code. It is off since it only costs CPU there: see journal/refsets-as-differences.md.

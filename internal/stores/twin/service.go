@@ -25,6 +25,7 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/pki"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
+	"github.com/lockvault/lockvault/internal/stores/abridge"
 )
 
 // Calls within a cell. The last three go to its leader.
@@ -115,6 +116,7 @@ type Config struct {
 
 // Service is one node's driver of its cell's catalog.
 type Service struct {
+	abridged  abridge.Cache
 	copyGuard atomic.Pointer[CopyGuard]
 	config    Config
 	site      vault.Site
