@@ -49,10 +49,22 @@ A cluster that has never rotated reads nothing more: a leader looks at one numbe
 A node of this release does not take a session ticket of 0.7.0, nor the reverse, so during an upgrade some handshakes are full ones.
 After a rotation each client's call costs a keyed hash or two, the map has about 100 bytes more for each node, and each leader reads its catalog once a day for wraps that were filed late.
 
+These are the nodes' CPU seconds for a whole `bench night --scale 0.1 --nights 3 --no-cleanup --at-once 256`, with its check. There were 16 nodes on three cores of a busy machine, with their data in memory, and the builds ran in turn.
+
+| Build | Runs |
+| --- | --- |
+| Before the change | 103, 109, 111 |
+| With it, never rotated | 114, 113, 103 |
+| With it, after a rotation | 121, 122, 110 |
+
+The last row is 7% above the second in each round, and nothing was found that explains it. In a profile of night 3 at half that scale the totals were 5.18 and 5.20 s, and the new checks took 1.2% after a rotation.
+Three pairs of first nights gave 10.3, 11.2 and 13.0 s without a rotation, and 11.6, 13.0 and 10.8 s after one. The benchmark's certificates all have proofs, so the kept list was not measured under load.
+
 ## Wrong guesses
 
 - Having each node scrub its slots seemed to prove that the old shards were gone. A scrub compares nothing with the log while the file is whole, so there is a call of its own.
 - Spending ticket keys when the new secret is spread is too early. A node that has yet to hear of it still gives the thief the new ones.
+- The kept list seemed to be wherever the map is. Disks from before a rotation, under configs from after it, have the generation and no list, and locked out every machine. The leader now makes it again.
 - Release 0.7.0 reads a file that has both secrets, and would write it back without the new one. Such a file now has a version that it refuses.
 - The first test injected its faults in the order of the steps. The steps do not keep one: a cell destroys shards before anyone asks, and the second site may get a step by its poll.
 
@@ -60,5 +72,5 @@ After a rotation each client's call costs a keyed hash or two, the map has about
 
 - One who has acted as a node could have written any record. A rotation trusts the registry, and lists what goes on.
 - A thief who is inside can rotate first. Enrolled people go on, and `--from-node` takes the cluster back. It needs every node to answer, as any rotation does.
-- Cases' old sealed paths stay in log files until those are compacted, as a closed case's do.
+- Cases' old sealed paths stay in log files until those are compacted, as a closed case's do. Nothing has a cell rewrite its log and its state on demand.
 - The old root can still sign a receipt. Nodes that signed true ones may be gone, so no list can tell them apart.

@@ -81,7 +81,7 @@ The cluster does that by itself. If the command ends sooner, repeat it with the 
 		}
 		return a.print(result, func(w io.Writer) {
 			if result.Complete {
-				human.Printf(w, "The master secret has been replaced. The old one opens no door and no disk, and has left the file.\n")
+				human.Printf(w, "The master secret has been replaced. The old one opens no door and no backup on the disks, and has left the file.\n")
 			} else {
 				human.Printf(w, "The old master secret opens no door. It opens the disks until lockvault status says that the change is complete: then repeat this command.\n")
 			}
