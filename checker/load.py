@@ -83,10 +83,11 @@ def deal_faults(run: Run, dealer: Dealer, names: list[str]) -> bool:
     rng, end = dealer.rng, now() + run.args.seconds
     hand: list[str] = []
     healed, rounds = True, 0
+    every_third = "upgrade" if run.args.upgrade_to else "rotate_secret" if run.args.rotate else ""
     while healed and now() < end:
         time.sleep(2 + rng.random() * 3)
         hand = hand or rng.sample(names, len(names))
-        name = "upgrade" if run.args.upgrade_to and rounds % 3 == 0 else hand.pop()
+        name = every_third if every_third and rounds % 3 == 0 else hand.pop()
         healed = dealer.deal(name, rng.randint(0, run.args.overlap))
         rounds += 1
     return healed

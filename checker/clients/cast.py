@@ -15,6 +15,8 @@ CROWD = 12
 REMOVERS = """twice archivers chain own_case removed_policies locking_policies quotas cases refused frozen late images
     objects ransomware lookalikes mounted exported limited governed repeated large_tree big resumed database
     logs third_copy""".split()
+# --rotate leaves these out, since it ends S3 keys, tokens and recovery credentials.
+SHORT_LIVED = "objects replacement latecomer tokens".split()
 
 
 class Client(NamedTuple):
@@ -27,6 +29,8 @@ def assemble(run: Run) -> tuple[list[Client], list[str]]:
     clients: list[Client] = []
     names: list[str] = []
     left_out = set(run.args.without.split(",")) | set(REMOVERS if run.args.no_removals else ())
+    if run.args.rotate:
+        left_out.update(SHORT_LIVED)
     if run.args.routine_cleanup:
         left_out.add("cleaner")
 

@@ -2,10 +2,11 @@
 import argparse
 from collections.abc import Callable
 
-from checker.faults import empty_disks, limits, mounts, old_disks, outages, partitions, rebuilds, reshaping, upgrades
+from checker.faults import empty_disks, limits, mounts, old_disks, outages, partitions, rebuilds, reshaping, rotations
+from checker.faults import upgrades
 from checker.faults.fault import Fault
 
-MODULES = (empty_disks, limits, mounts, old_disks, outages, partitions, rebuilds, reshaping, upgrades)
+MODULES = (empty_disks, limits, mounts, old_disks, outages, partitions, rebuilds, reshaping, rotations, upgrades)
 
 # Each leaves a cell short of two nodes at most, so no client may see an error.
 MILD = """kill_one kill_two kill_leader kill_entry pause_leader pause_gateways stutter skew empty_two roll_back_node

@@ -71,7 +71,7 @@ def settings(h: History, trail: Event, entries: list[Entry]) -> None:
     repeats: dict[tuple[str, ...], list[Event]] = collections.defaultdict(list)
     for e in h.requests:
         words = [word for word in e["argv"] if word != "--json"]
-        if " ".join(words[:2]) in judged and e["op"] != "forbidden" and "--recovery" not in words:
+        if " ".join(words[:2]) in judged and e["op"] not in ("forbidden", "forge") and "--recovery" not in words:
             if words[2] not in ("reg", "quota-*"):  # their entries cannot be told apart
                 repeats[tuple(words)].append(e)
     entries = [entry for entry in entries if entry["backup"] is None]

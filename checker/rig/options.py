@@ -31,6 +31,7 @@ def parse() -> argparse.Namespace:
     add("--network", action="store_true", help="also lose packets inside a site; needs root, nft and unshare -n")
     add("--mounts", action="store_true", help="give each node a tmpfs, for --only fill_ or mount_; needs unshare -m")
     add("--upgrade-to", metavar="PROGRAM", help="make every third fault a part of an upgrade to this next release")
+    add("--rotate", action="store_true", help="make every third fault a change of the master secret")
 
     add = parser.add_argument_group("the clients").add_argument
     add("--pace", type=float, default=1, help="multiplies the clients' pauses")

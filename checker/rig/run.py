@@ -67,7 +67,7 @@ class Run:
         self.damage_held_by: set[str] = set()  # holds that keep a damaged parked backup, and so the cluster unhealthy
         self.tidy_up: Callable[[], None] = lambda: None  # what clients have left to do once all have stopped
         self.skews: list[Skew] = []
-        self.cell_added = False
+        self.cell_added = self.rotated = False
         self.record.note("begin", wall=time.time(), args=vars(args), machine=describe_machine(work))
 
     def age(self) -> int:
