@@ -274,7 +274,7 @@ func (n *node) openStorage() (err error) {
 	// A node that only follows the log gets few calls, however many backups its cell takes.
 	n.cell.Watch(rsm.Catalog, func(event []byte) {
 		if _, isNew := catalog.NewBackupIn(event); isNew {
-			n.clients.Served()
+			n.clients.ServedInGroup()
 		}
 	})
 	if n.packs, err = packs.New(packs.Config{

@@ -17,6 +17,8 @@ const (
 	// nobody waits for goes on resting for busyEcho after that, in case the load comes back.
 	quietRate = 20
 	busyEcho  = 500 * time.Millisecond
+	// groupsEndAfter takes the place of IdleAfter for groups, which gather for half a second and may then be slow.
+	groupsEndAfter = 1500 * time.Millisecond
 	// A heavy step waits up to longestWait, times its weight, for the node to be idle.
 	longestWait = 8 * time.Second
 	// On a busy node a step is followed by a rest restFactor times as long, up to longestRest.
@@ -40,10 +42,15 @@ func NewMeter() *Meter {
 }
 
 // Served counts a request that a client waits for.
-func (m *Meter) Served() {
+func (m *Meter) Served() { m.served(IdleAfter) }
+
+// ServedInGroup is Served for requests that arrive in groups. The wait for the next group is no end of the load.
+func (m *Meter) ServedInGroup() { m.served(groupsEndAfter) }
+
+func (m *Meter) served(endsAfter time.Duration) {
 	m.clients.add(requestTime, 0)
 	if !m.quiet.Allow() {
-		m.BusyFor(IdleAfter)
+		m.BusyFor(endsAfter)
 	}
 }
 

@@ -47,6 +47,19 @@ func TestANodeIsBusyOnlyUntilTheFirstPause(t *testing.T) {
 	})
 }
 
+func TestTheWaitBetweenTwoGroupsIsNoPause(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := NewMeter()
+		for range 2 * quietRate {
+			m.ServedInGroup()
+		}
+		time.Sleep(time.Second)
+		assert.True(t, m.Busy())
+		time.Sleep(groupsEndAfter - time.Second)
+		assert.False(t, m.Busy())
+	})
+}
+
 func TestAHeavyStepWaitsForAnIdleNodeButNotForGood(t *testing.T) {
 	wait := func(weight float64, canWait bool) (waited time.Duration) {
 		synctest.Test(t, func(t *testing.T) {
