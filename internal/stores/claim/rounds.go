@@ -18,8 +18,8 @@ import (
 //
 // Say that groups A and B reach the collector while round 1 runs. They wait for round 2, which asks each cell once
 // about the refs of both. A question never joins a round that has started, so every answer is later than the question
-// and covers its refs (R19). The collector keeps nothing and decides nothing. If it or a cell is silent, the asker
-// turns to the cells themselves.
+// and covers its refs (R19). The collector keeps nothing and decides nothing. If it fails, or a few cells lag
+// behind the others, the asker turns to the cells themselves. It does not while all are late, which would add to the load.
 
 const (
 	// A question for up to fewCells goes straight to them.
@@ -27,16 +27,17 @@ const (
 	// Rounds start gapPerCell apart for each cell that the last one asked, which bounds their calls in a second. Cells
 	// that answer slowly are short of processors, so every cellsPerAnswer cells add at least the time of a usual answer.
 	gapPerCell     = time.Millisecond
-	cellsPerAnswer = 3
-	longestGap     = 150 * time.Millisecond
+	cellsPerAnswer = 2
+	longestGap     = 300 * time.Millisecond
 	// timedAnswers is how many of the last answers count for that.
 	timedAnswers = 64
 	// roundsAtOnce start without a gap after a pause, so that a lone backup waits for nobody.
 	roundsAtOnce = 4
-	// A round waits cellPatience for the cells, and an asker collectorPatience for the round. That leaves a group's
-	// claim time to ask the cells itself.
-	cellPatience      = 500 * time.Millisecond
-	collectorPatience = 700 * time.Millisecond
+	// A round waits cellPatience for the cells. While over fewCells are late it does so again, up to mostWaits times.
+	cellPatience = 500 * time.Millisecond
+	mostWaits    = 5
+	// An asker waits collectorPatience for a collector that is not silent. That leaves a group time to ask the cells itself.
+	collectorPatience = longestGap + (mostWaits+1)*cellPatience
 	// maxQuestionPacks and maxRoundBytes bound the refs of a question, and the encoded refs of a round.
 	maxQuestionPacks = 32 << 10
 	maxRoundBytes    = 4 << 20
@@ -119,9 +120,9 @@ type round struct {
 	epoch vault.Cycle // the newest
 	bytes int
 
-	started  chan struct{} // closed once the rest is set
-	asked    map[target]question
-	deadline time.Time
+	started chan struct{} // closed once the rest is set
+	asked   map[target]question
+	began   time.Time
 }
 
 // cells returns how many the round asks.
@@ -168,7 +169,7 @@ func (s *Service) startRound() {
 			r.asked[target{purpose, here, q.cell}] = q
 		}
 	}
-	r.deadline = time.Now().Add(cellPatience)
+	r.began = time.Now()
 	close(r.started)
 }
 
@@ -183,15 +184,27 @@ func (s *Service) serveRound(ctx context.Context, _ *vault.Identity, request *Re
 		return nil, err
 	}
 	<-r.started
-	ctx, cancel := context.WithDeadline(ctx, r.deadline)
-	defer cancel()
-	missed, unanswered, here := refset.Set{}, refset.Set{}, s.peers.Self().SiteID()
+	var open []question
 	for cell, share := range refs.ByCell() {
-		q := r.asked[target{request.Purpose, here, cell}]
+		q := r.asked[target{request.Purpose, s.peers.Self().SiteID(), cell}]
 		q.refs = share
-		if err := q.wait(ctx, missed); err != nil {
-			unanswered.Merge(share)
+		open = append(open, q)
+	}
+	missed, unanswered := refset.Set{}, refset.Set{}
+	for waits := time.Duration(1); waits <= mostWaits; waits++ {
+		if open = unansweredBy(ctx, r.began.Add(waits*cellPatience), open, missed); len(open) <= fewCells {
+			break
 		}
 	}
+	for _, q := range open {
+		unanswered.Merge(q.refs)
+	}
 	return &RoundReply{Missed: missed.Encode(), Unanswered: unanswered.Encode()}, nil
+}
+
+// unansweredBy adds the misses of the questions that are answered by a time to missed, and returns the others.
+func unansweredBy(ctx context.Context, deadline time.Time, asked []question, missed refset.Set) []question {
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	return slices.DeleteFunc(asked, func(q question) bool { return q.wait(ctx, missed) == nil })
 }

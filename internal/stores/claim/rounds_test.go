@@ -137,6 +137,16 @@ func TestR19_ACellThatIsTooSlowForARoundIsAskedAgain(t *testing.T) {
 	})
 }
 
+func TestR19_CellsThatAreAllLateAreAskedOnlyOnce(t *testing.T) {
+	inWideWorld(t, func(w *wideWorld) {
+		for cell := range w.delay {
+			w.delay[cell] = 1200 * time.Millisecond
+		}
+		require.Empty(w, w.confirm(w.refs))
+		require.EqualValues(w, vault.Sites*(manyCells-1), w.polls.Load())
+	})
+}
+
 func TestR19_NobodyNeedsTheCollector(t *testing.T) {
 	inWideWorld(t, func(w *wideWorld) {
 		for _, node := range w.net.Nodes {
