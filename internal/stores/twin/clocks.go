@@ -20,7 +20,7 @@ const (
 	// A commit takes its date from a reading up to calendarLife old. Begin starts a new
 	// reading past calendarRenewal, so that a commit seldom waits for one.
 	calendarLife    = 2 * time.Second
-	calendarRenewal = 250 * time.Millisecond
+	calendarRenewal = calendarLife / 2
 )
 
 var (
