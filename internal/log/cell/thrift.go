@@ -8,7 +8,8 @@ import (
 )
 
 // A round needs only a bare majority, and only a node that waits for an entry needs to hear that it is committed.
-// So a busy leader holds all other appends back, and sends them in one call. To Raft they are merely late.
+// So a leader holds the other messages back, and sends them in one call. To Raft they are merely late. Only a busy
+// leader does that with entries, which otherwise reach every disk at once.
 //
 // For example, B proposes an entry to A, which leads seven voters. A sends it to B, C and D at once, and then tells B
 // that it is committed. The others get it within longestHold, with all that has followed. If D has stalled, their
@@ -54,18 +55,19 @@ type urgency int
 
 const (
 	forNobody urgency = iota // they only move the commit index
-	forQuorum                // they help to commit an entry, or to confirm a read
+	forRead                  // they help to confirm a read
+	forCommit                // they help to commit an entry
 	forAnyone
 )
 
 func (r *replica) urgencyOf(l *link, m *Message) urgency {
 	switch kind := m.kind(); {
 	case kind == raftpb.MsgHeartbeat && !r.beating:
-		return forQuorum
+		return forRead
 	case kind != raftpb.MsgApp, len(l.awaited) > 0 && l.awaited[0] <= m.Commit:
 		return forAnyone
 	case len(m.Entries) > 0:
-		return forQuorum
+		return forCommit
 	}
 	return forNobody
 }
@@ -80,10 +82,12 @@ func (r *replica) noteUrgency(l *link, m *Message) {
 
 // mayHold reports whether a link's outbox can wait for the timer.
 func (r *replica) mayHold(l *link, now time.Time) bool {
-	if !r.leading() || now.After(r.busyUntil) || !l.sure || l.urgency == forAnyone || l.bytes >= maxHeldBytes {
+	switch {
+	case !r.leading() || !l.sure || l.urgency == forAnyone || l.bytes >= maxHeldBytes:
 		return false
-	}
-	if l.urgency == forNobody {
+	case l.urgency == forCommit && now.After(r.busyUntil):
+		return false
+	case l.urgency == forNobody:
 		return true
 	}
 	ahead := 1 // the leader
@@ -117,20 +121,48 @@ func (l *link) favoured(now time.Time) bool {
 	return now.Sub(l.proposed) < favourSpan && now.Sub(l.late) >= favourSpan
 }
 
-// releaseSoon sees to it that nothing is held for longer than longestHold.
-func (r *replica) releaseSoon() {
-	if r.holding {
-		return
+// releaseAt sees to it that nothing is held for longer than longestHold.
+func (r *replica) releaseAt(due time.Time) {
+	if !r.holding {
+		r.holding = true
+		time.AfterFunc(time.Until(due), func() { r.do(r.release) })
 	}
-	r.holding = true
-	time.AfterFunc(longestHold, func() {
-		r.do(func() {
-			r.holding = false
-			for _, l := range r.links {
-				l.hurry()
-			}
-		})
-	})
+}
+
+func (r *replica) release() {
+	r.holding = false
+	confirmed := r.readsConfirmed()
+	for _, l := range r.links {
+		if l.heldSince.IsZero() || time.Since(l.heldSince) < longestHold {
+			continue
+		}
+		if confirmed && l.urgency == forRead {
+			l.dropHeartbeats()
+		}
+		l.hurry()
+	}
+}
+
+// readsConfirmed reports whether a majority has answered all that was meant for it, and so each read's heartbeat.
+func (r *replica) readsConfirmed() bool {
+	answered := 1 // the leader
+	for _, id := range r.roster.GetVoters() {
+		if l := r.links[nodeOf(id)]; l != nil && l.sure && !l.failed && !l.calling && l.urgency == forNobody {
+			answered++
+		}
+	}
+	return answered >= r.roster.quorum()
+}
+
+// dropHeartbeats is for those of reads that have been confirmed without them.
+func (l *link) dropHeartbeats() {
+	l.outbox.Messages = slices.DeleteFunc(l.outbox.Messages, func(m *Message) bool { return m.kind() == raftpb.MsgHeartbeat })
+	if !l.failed { // it has answered all that it was sent
+		l.silentSince = time.Time{}
+	}
+	if len(l.outbox.Messages) == 0 {
+		l.empty()
+	}
 }
 
 func (l *link) hurry() {

@@ -39,6 +39,43 @@ func TestABusyLogCallsABareMajorityAndKeepsNobodyWaiting(t *testing.T) {
 	})
 }
 
+func TestAQuietLogCallsEveryDiskOnceForAnEntryAndABareMajorityForARead(t *testing.T) {
+	scenario(t, 8, nil, func(t *testing.T, c *cluster) {
+		time.Sleep(2 * favourSpan)
+		const rounds = 5
+		leader := c.leader().cell()
+		callsOf := func(request func() error) int64 {
+			calls, began := c.calls.Load(), time.Now()
+			for range rounds {
+				require.NoError(t, request())
+				time.Sleep(longestHold / 2)
+			}
+			require.Less(t, time.Since(began), rounds*longestHold)
+			time.Sleep(2 * longestHold)
+			return c.calls.Load() - calls
+		}
+		const beat = 7
+		require.LessOrEqual(t, callsOf(func() error { return c.try(leader) }), int64(7*rounds+7+beat), "one notice of the last commit")
+		require.LessOrEqual(t, callsOf(func() error { return leader.Barrier(t.Context()) }), int64(3*rounds+beat))
+	})
+}
+
+func TestASilentVoterHoldsAReadUpOnlyOnce(t *testing.T) {
+	for silent := range 6 {
+		scenario(t, 8, nil, func(t *testing.T, c *cluster) {
+			time.Sleep(2 * favourSpan)
+			leader, victim := c.leader().cell(), without(c.voters(), c.leader())[silent]
+			victim.side.Store(1)
+			began := time.Now()
+			for range 10 {
+				require.NoError(t, leader.Barrier(t.Context()))
+			}
+			require.LessOrEqual(t, time.Since(began), longestHold+10*barrierLimits.Gap)
+			victim.side.Store(0)
+		})
+	}
+}
+
 func TestHeldEntriesArriveUnasked(t *testing.T) {
 	scenario(t, 8, nil, func(_ *testing.T, c *cluster) {
 		c.busyFollower()
