@@ -38,6 +38,7 @@ const (
 type Batcher[In, Out any] struct {
 	limits Limits
 	run    func([]In) ([]Out, error)
+	gather func(full func() bool)
 
 	mu      sync.Mutex
 	queue   []*group[In, Out]
@@ -65,6 +66,12 @@ type group[In, Out any] struct {
 // It must bound its own time, since no single caller's context can cancel it.
 func New[In, Out any](limits Limits, run func([]In) ([]Out, error)) *Batcher[In, Out] {
 	return &Batcher[In, Out]{limits: limits, run: run}
+}
+
+// NewGathering is New for batches that wait for company. Each takes further requests until gather returns, which it
+// should do soon after full reports true.
+func NewGathering[In, Out any](limits Limits, gather func(full func() bool), run func([]In) ([]Out, error)) *Batcher[In, Out] {
+	return &Batcher[In, Out]{limits: limits, run: run, gather: gather}
 }
 
 // Ticket is a queued request's claim on its answer.
@@ -206,6 +213,13 @@ func (b *Batcher[In, Out]) startAfter(wait time.Duration) {
 
 func (b *Batcher[In, Out]) finish(g *group[In, Out]) {
 	stack.Grow()
+	if b.gather != nil {
+		b.gather(func() bool {
+			b.mu.Lock()
+			defer b.mu.Unlock()
+			return b.leaving != g || len(b.queue) > 0 || g.weight >= b.limits.BatchWeight
+		})
+	}
 	b.mu.Lock()
 	if b.leaving == g {
 		b.leaving = nil

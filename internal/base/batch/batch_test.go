@@ -130,3 +130,28 @@ func TestRequestsThatComeJustAfterAnotherLingerTogether(t *testing.T) {
 		}
 	})
 }
+
+func TestAGatheringBatchTakesRequestsUntilItIsFull(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var batches [][]int
+		gather := func(full func() bool) {
+			for began := time.Now(); time.Since(began) < time.Second && !full(); {
+				time.Sleep(time.Millisecond)
+			}
+		}
+		limits := batch.Limits{InFlight: 1, BatchWeight: 3, QueueWeight: 10}
+		b := batch.NewGathering(limits, gather, func(ins []int) ([]int, error) {
+			batches = append(batches, ins)
+			return ins, nil
+		})
+		for i := range 4 {
+			b.Add(i, 1)
+			time.Sleep(100 * time.Millisecond)
+		}
+		synctest.Wait()
+		require.Equal(t, [][]int{{0, 1, 2}}, batches)
+		_, err := b.Do(t.Context(), 4, 1)
+		require.NoError(t, err)
+		require.Equal(t, [][]int{{0, 1, 2}, {3, 4}}, batches)
+	})
+}

@@ -88,6 +88,13 @@ func (a *arrivals) leave(count int) {
 	a.waiting -= count
 }
 
+// areEnough reports whether those that wait make a group by themselves.
+func (a *arrivals) areEnough() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.waiting >= enoughMembers
+}
+
 // worthWaiting reports whether the next group should wait for more members.
 func (a *arrivals) worthWaiting(now time.Time) bool {
 	a.mu.Lock()

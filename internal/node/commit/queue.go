@@ -13,7 +13,7 @@ import (
 	"github.com/lockvault/lockvault/internal/stores/twin"
 )
 
-// A group leaves when the one ahead is prepared, or when it is full. See also gather.
+// A group gathers when the one ahead is prepared, and leaves sooner if it is full.
 var groupLimits = batch.Limits{InFlight: 4, BatchWeight: groupBytes, QueueWeight: 512 << 20, FullBeside: true}
 
 const (
@@ -37,6 +37,7 @@ type queue struct {
 	arrivals    arrivals
 	mostMembers atomic.Int64 // 0 for any number
 	roundTime   atomic.Int64 // how long the last proposal took
+	underWay    atomic.Int64 // the groups that have left, and not ended
 }
 
 type waiter struct {
@@ -49,7 +50,7 @@ type waiter struct {
 
 func newQueue(c *Committer, commit func(context.Context, []*member, func())) *queue {
 	q := &queue{committer: c, commit: commit}
-	q.batches = batch.New(groupLimits, q.run)
+	q.batches = batch.NewGathering(groupLimits, q.gather, q.run)
 	return q
 }
 
@@ -89,16 +90,14 @@ func (q *queue) run(batch []waiter) ([]struct{}, error) {
 			count = min(count, most)
 		}
 		left := time.Now()
-		life := q.send(slices.Clone(waiters[:count]), left)
+		q.send(slices.Clone(waiters[:count]), left)
 		q.mostMembers.Store(max(enoughMembers, int64(count)*int64(timelyPreparation)/int64(max(time.Since(left), time.Millisecond))))
-		if waiters = waiters[count:]; len(waiters) == 0 {
-			q.gather(life, left)
-		}
+		waiters = waiters[count:]
 	}
 }
 
-// send returns when the group is prepared, so that the next one's chunks are stored while this one is logged. The context ends with the group.
-func (q *queue) send(waiters []waiter, left time.Time) context.Context {
+// send returns when the group is prepared, so that the next one's chunks are stored while this one is logged.
+func (q *queue) send(waiters []waiter, left time.Time) {
 	members := make([]*member, len(waiters))
 	var queued time.Duration
 	for i, w := range waiters {
@@ -107,27 +106,28 @@ func (q *queue) send(waiters []waiter, left time.Time) context.Context {
 	q.committer.waits.add("queue", queued)
 	ctx, stop := q.committer.UntilCutOff(context.Background())
 	prepared := make(chan struct{})
+	q.underWay.Add(1)
 	go func() {
 		defer stop()
 		stack.Grow()
 		q.commit(ctx, members, func() { close(prepared) })
 		q.committer.confirmTogether(ctx, members)
+		q.underWay.Add(-1)
 		for _, w := range waiters {
 			close(w.done)
 		}
 	}()
 	pace.Await(context.Background(), prepared, longestPreparation)
-	return ctx
 }
 
-// gather holds the next group back, since a group costs much the same whatever its size. If the log is slow, that is
-// until this one has ended. In a rush, it is for as long as others keep coming.
-func (q *queue) gather(life context.Context, left time.Time) {
-	if time.Duration(q.roundTime.Load()) > slowRound {
-		pace.Sleep(life, longestGathering)
-	}
-	for time.Since(left) < longestGathering && q.arrivals.worthWaiting(time.Now()) {
-		time.Sleep(gatherPoll)
+// gather holds a small group back, since it costs much the same whatever its size. If the log is slow, that is
+// until those ahead have ended. In a rush, it is for as long as others keep coming.
+func (q *queue) gather(full func() bool) {
+	for began := time.Now(); time.Since(began) < longestGathering && !full(); time.Sleep(gatherPoll) {
+		heldUp := time.Duration(q.roundTime.Load()) > slowRound && q.underWay.Load() > 0
+		if q.arrivals.areEnough() || !heldUp && !q.arrivals.worthWaiting(time.Now()) {
+			return
+		}
 	}
 }
 
