@@ -20,8 +20,8 @@ type slowCluster struct{ group.Cluster }
 
 var errSlow = vault.Errorf(vault.Unavailable, "nobody answers")
 
-func take(seconds time.Duration) error {
-	time.Sleep(seconds * time.Second)
+func take(seconds int) error {
+	time.Sleep(time.Duration(seconds) * time.Second)
 	return errSlow
 }
 

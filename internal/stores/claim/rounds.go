@@ -191,8 +191,8 @@ func (s *Service) serveRound(ctx context.Context, _ *vault.Identity, request *Re
 		open = append(open, q)
 	}
 	missed, unanswered := refset.Set{}, refset.Set{}
-	for waits := time.Duration(1); waits <= mostWaits; waits++ {
-		if open = unansweredBy(ctx, r.began.Add(waits*cellPatience), open, missed); len(open) <= fewCells {
+	for patience := cellPatience; patience <= mostWaits*cellPatience; patience += cellPatience {
+		if open = unansweredBy(ctx, r.began.Add(patience), open, missed); len(open) <= fewCells {
 			break
 		}
 	}
