@@ -8,8 +8,8 @@ import (
 )
 
 // A round needs only a bare majority, and only a node that waits for an entry needs to hear that it is committed.
-// So a leader holds the other messages back, and sends them in one call. To Raft they are merely late. Only a busy
-// leader does that with entries, which otherwise reach every disk at once.
+// So a leader holds the other messages back, and sends them in one call. To Raft they are merely late. A leader that
+// is not busy holds back only reads' heartbeats, so that a backup is on every disk, and known to every node, at once.
 //
 // For example, B proposes an entry to A, which leads seven voters. A sends it to B, C and D at once, and then tells B
 // that it is committed. The others get it within longestHold, with all that has followed. If D has stalled, their
@@ -85,7 +85,7 @@ func (r *replica) mayHold(l *link, now time.Time) bool {
 	switch {
 	case !r.leading() || !l.sure || l.urgency == forAnyone || l.bytes >= maxHeldBytes:
 		return false
-	case l.urgency == forCommit && now.After(r.busyUntil):
+	case now.After(r.busyUntil) && (l.urgency != forRead || l.hasAppends()):
 		return false
 	case l.urgency == forNobody:
 		return true
@@ -98,6 +98,11 @@ func (r *replica) mayHold(l *link, now time.Time) bool {
 		}
 	}
 	return ahead >= r.roster.quorum()
+}
+
+func (l *link) hasAppends() bool {
+	_, appends := l.outbox.fromLeader()
+	return appends
 }
 
 // prompt reports whether the node can be counted on for the next round.

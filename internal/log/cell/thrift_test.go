@@ -39,24 +39,23 @@ func TestABusyLogCallsABareMajorityAndKeepsNobodyWaiting(t *testing.T) {
 	})
 }
 
-func TestAQuietLogCallsEveryDiskOnceForAnEntryAndABareMajorityForARead(t *testing.T) {
+func TestAQuietLogCallsABareMajorityForAReadButTellsAllOfACommit(t *testing.T) {
 	scenario(t, 8, nil, func(t *testing.T, c *cluster) {
 		time.Sleep(2 * favourSpan)
-		const rounds = 5
-		leader := c.leader().cell()
-		callsOf := func(request func() error) int64 {
-			calls, began := c.calls.Load(), time.Now()
-			for range rounds {
-				require.NoError(t, request())
-				time.Sleep(longestHold / 2)
-			}
-			require.Less(t, time.Since(began), rounds*longestHold)
+		const reads, beat = 5, 7
+		leader, calls := c.leader().cell(), c.calls.Load()
+		for range reads {
+			require.NoError(t, leader.Barrier(t.Context()))
 			time.Sleep(2 * longestHold)
-			return c.calls.Load() - calls
 		}
-		const beat = 7
-		require.LessOrEqual(t, callsOf(func() error { return c.try(leader) }), int64(7*rounds+7+beat), "one notice of the last commit")
-		require.LessOrEqual(t, callsOf(func() error { return leader.Barrier(t.Context()) }), int64(3*rounds+beat))
+		require.LessOrEqual(t, c.calls.Load()-calls, int64(3*reads+beat))
+
+		require.NoError(t, leader.Barrier(t.Context()))
+		require.NoError(t, c.try(leader))
+		time.Sleep(longestHold / 2)
+		for _, h := range c.hosts {
+			c.requireHolds(h.cell(), c.ackedSoFar())
+		}
 	})
 }
 
