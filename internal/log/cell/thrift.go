@@ -1,6 +1,7 @@
 package cell
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -23,8 +24,10 @@ const (
 	// So the burst of a lone backup reaches every disk at once.
 	busyRequests = 12
 	busySpan     = 250 * time.Millisecond
-	// A node that proposes is favoured for favourSpan, unless it has been late within that.
+	// A node that proposes is favoured for favourSpan.
 	favourSpan = 2 * time.Second
+	// timedCalls is about how many of the last calls make a node's usual time.
+	timedCalls = 8
 )
 
 // thrift is what a leader needs to hold messages back.
@@ -110,20 +113,28 @@ func (l *link) prompt(now time.Time) bool {
 	return l.sure && !l.failed && (!l.calling || now.Sub(l.called) < longestHold)
 }
 
-// servesBefore orders the voters for a place in the majority: those that propose, since they are called anyway, and
-// then those that have gone longest without being late.
-func (l *link) servesBefore(other *link, now time.Time) bool {
-	if l.favoured(now) != other.favoured(now) {
-		return l.favoured(now)
+// noteCall times the call that has just ended. One that has failed or is late counts whatever it carried.
+func (l *link) noteCall(appends bool) {
+	took := min(time.Since(l.called), maxReplyDelay)
+	if l.failed {
+		took = maxReplyDelay
 	}
-	if !l.late.Equal(other.late) {
-		return l.late.Before(other.late)
+	if appends || took >= longestHold {
+		l.usual += (took - l.usual) / timedCalls
 	}
-	return l.node < other.node
 }
 
-func (l *link) favoured(now time.Time) bool {
-	return now.Sub(l.proposed) < favourSpan && now.Sub(l.late) >= favourSpan
+// servesBefore orders the voters for a place in the majority, the quickest first.
+func (l *link) servesBefore(other *link, now time.Time) bool {
+	return cmp.Or(cmp.Compare(l.cost(now), other.cost(now)), cmp.Compare(l.node, other.node)) < 0
+}
+
+// cost favours a node that proposes, since it is called anyway.
+func (l *link) cost(now time.Time) time.Duration {
+	if now.Sub(l.proposed) < favourSpan {
+		return l.usual / 2
+	}
+	return l.usual + 1
 }
 
 // releaseAt sees to it that nothing is held for longer than longestHold.

@@ -2,9 +2,12 @@ package cell
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
 )
 
 // busyFollower returns a follower that has just made its leader busy, and is the only node to have proposed lately.
@@ -73,6 +76,28 @@ func TestASilentVoterHoldsAReadUpOnlyOnce(t *testing.T) {
 			victim.side.Store(0)
 		})
 	}
+}
+
+func TestTheQuickestVotersMakeTheMajority(t *testing.T) {
+	now := time.Now()
+	timed := func(node vault.NodeID, proposed time.Time, took time.Duration) *link {
+		l := &link{node: node, proposed: proposed}
+		for range 4 * timedCalls {
+			l.called = time.Now().Add(-took)
+			l.noteCall(true)
+		}
+		return l
+	}
+	synctest.Test(t, func(t *testing.T) {
+		quick := timed(3, time.Time{}, 4*time.Millisecond)
+		require.True(t, quick.servesBefore(timed(1, time.Time{}, 5*time.Millisecond), now))
+		require.True(t, timed(4, now, 6*time.Millisecond).servesBefore(quick, now), "it is called anyway")
+		require.True(t, quick.servesBefore(timed(2, now, 20*time.Millisecond), now), "though that one proposes, and is not late")
+		failed := timed(1, now, time.Millisecond)
+		failed.failed = true
+		failed.noteCall(false)
+		require.True(t, quick.servesBefore(failed, now))
+	})
 }
 
 func TestHeldEntriesArriveUnasked(t *testing.T) {
