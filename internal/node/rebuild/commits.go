@@ -103,7 +103,7 @@ func (s *Service) markAtTwin(ids []vault.BackupID) ([]struct{}, error) {
 	for _, id := range ids {
 		request.Items = append(request.Items, id[:]...)
 	}
-	_, err := markCommitsCall.Call(ctx, s.twin(), request)
+	_, err := markCommitsCall.Call(ctx, s.TwinByLeader(), request)
 	return make([]struct{}, len(ids)), err
 }
 

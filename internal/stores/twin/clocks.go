@@ -142,6 +142,9 @@ func (s *Service) serveProbe(ctx context.Context, _ *vault.Identity, request *Pr
 	}
 	reading := shared.CloneVT()
 	reading.HasParked = s.config.Peers.Map().Level() >= vault.GuardLevel && view(s, catalog.GetAloneTotals).Parked > 0
+	if leader, _ := s.config.Log.Leader(); s.config.Peers.Map().Level() >= vault.LineLevel {
+		reading.Leader = uint32(leader)
+	}
 	return reading, s.tellTakenAlone(ctx, reading)
 }
 
@@ -157,6 +160,7 @@ func (s *Service) probeTwin(ctx context.Context, request *ProbeRequest) (*Readin
 func (s *Service) readThere(ctx context.Context, request *ProbeRequest) (*Reading, error) {
 	for {
 		reading, err := probeCall.Call(ctx, s.twin(), request)
+		s.twinLeader.Store(reading.GetLeader())
 		if err == nil {
 			err = s.learnFence(ctx, reading.Fence)
 		}

@@ -134,6 +134,7 @@ type Service struct {
 	probes      [probeKinds]probers
 	trailCopies *batch.Batcher[struct{}, struct{}]
 	fence       atomic.Uint64             // the twin's, as of the last probe
+	twinLeader  atomic.Uint32             // likewise, or 0
 	touched     atomic.Pointer[touch]     // the last call that the twin answered
 	touchFailed atomic.Bool               // and whether it has failed to answer a later one
 	allCutOff   atomic.Pointer[time.Time] // when no cellmate was last found to reach it

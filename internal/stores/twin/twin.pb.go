@@ -140,7 +140,9 @@ type Reading struct {
 	// Level 3: the cell has parked backups.
 	HasParked bool `protobuf:"varint,800,opt,name=has_parked,json=hasParked,proto3" json:"has_parked,omitempty"`
 	// Level 3: only nodes that are silent may have a hold which the cell took alone, so nothing may be removed.
-	MayLackHolds  bool `protobuf:"varint,840,opt,name=may_lack_holds,json=mayLackHolds,proto3" json:"may_lack_holds,omitempty"`
+	MayLackHolds bool `protobuf:"varint,840,opt,name=may_lack_holds,json=mayLackHolds,proto3" json:"may_lack_holds,omitempty"`
+	// Level 4: the node that leads the cell, or 0. It is only a hint.
+	Leader        uint32 `protobuf:"varint,3200,opt,name=leader,proto3" json:"leader,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -236,6 +238,13 @@ func (x *Reading) GetMayLackHolds() bool {
 		return x.MayLackHolds
 	}
 	return false
+}
+
+func (x *Reading) GetLeader() uint32 {
+	if x != nil {
+		return x.Leader
+	}
+	return 0
 }
 
 // Applied is a leader's log index once it had done what was asked.
@@ -557,7 +566,7 @@ const file_internal_stores_twin_twin_proto_rawDesc = "" +
 	"\x04date\x18\x01 \x01(\x03R\x04date\":\n" +
 	"\fProbeRequest\x12\x16\n" +
 	"\x06quorum\x18\x01 \x01(\bR\x06quorum\x12\x12\n" +
-	"\x04tick\x18\x02 \x01(\bR\x04tick\"\xc7\x02\n" +
+	"\x04tick\x18\x02 \x01(\bR\x04tick\"\xe0\x02\n" +
 	"\aReading\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\x03R\x04date\x12\x18\n" +
 	"\areached\x18\x02 \x01(\x03R\areached\x12%\n" +
@@ -568,7 +577,8 @@ const file_internal_stores_twin_twin_proto_rawDesc = "" +
 	"\x0euncopied_holds\x18\xa9\x05 \x03(\v2\x1b.lockvault.catalog.LoneHoldR\runcopiedHolds\x12\x1e\n" +
 	"\n" +
 	"has_parked\x18\xa0\x06 \x01(\bR\thasParked\x12%\n" +
-	"\x0emay_lack_holds\x18\xc8\x06 \x01(\bR\fmayLackHolds\"\x1f\n" +
+	"\x0emay_lack_holds\x18\xc8\x06 \x01(\bR\fmayLackHolds\x12\x17\n" +
+	"\x06leader\x18\x80\x19 \x01(\rR\x06leader\"\x1f\n" +
 	"\aApplied\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\"\x19\n" +
 	"\aSubject\x12\x0e\n" +

@@ -70,6 +70,7 @@ func (m *Reading) CloneVT() *Reading {
 	r.Revocations = m.Revocations
 	r.HasParked = m.HasParked
 	r.MayLackHolds = m.MayLackHolds
+	r.Leader = m.Leader
 	if rhs := m.UncopiedHolds; rhs != nil {
 		tmpContainer := make([]*catalog.LoneHold, len(rhs))
 		for k, v := range rhs {
@@ -373,6 +374,15 @@ func (m *Reading) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Leader != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Leader))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.MayLackHolds {
 		i--
@@ -940,6 +950,9 @@ func (m *Reading) SizeVT() (n int) {
 	if m.MayLackHolds {
 		n += 3
 	}
+	if m.Leader != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.Leader))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1463,6 +1476,25 @@ func (m *Reading) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MayLackHolds = bool(v != 0)
+		case 3200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Leader", wireType)
+			}
+			m.Leader = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Leader |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2663,6 +2695,25 @@ func (m *Reading) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.MayLackHolds = bool(v != 0)
+		case 3200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Leader", wireType)
+			}
+			m.Leader = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Leader |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
