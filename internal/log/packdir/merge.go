@@ -1,6 +1,7 @@
 package packdir
 
 import (
+	"bytes"
 	"encoding/binary"
 	"iter"
 	"slices"
@@ -20,6 +21,15 @@ func Locate(r rsm.Reader, p *Pack) *Pack {
 		return p
 	}
 	return get(r, p.Place.Pack)
+}
+
+// Unchanged reports whether two states have the same record of a pack, and of the one that holds its shards.
+func Unchanged(before, after rsm.Reader, id vault.PackID) bool {
+	same := func(id []byte) bool {
+		return bytes.Equal(before.Get(key(packTable, id)), after.Get(key(packTable, id)))
+	}
+	place := Get(before, id).GetPlace()
+	return same(id[:]) && (place == nil || same(place.Pack))
 }
 
 // PackID returns the merged pack's ID.

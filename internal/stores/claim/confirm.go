@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"sync"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
+	"github.com/lockvault/lockvault/internal/log/packdir"
 )
 
 // Confirm starts to ask every cell that holds any of the refs, at both sites, whether it can read them. It holds nothing.
@@ -34,36 +36,44 @@ func (s *Service) unreadable(ctx context.Context, refs refset.Set) refset.Set {
 	return unreadable
 }
 
-// readableWhileQuiet reports whether all the refs can be read, by a directory that is known to be current, and false
-// if that takes more to find out. While the log stands still, the answers of the nodes show that too, and save a barrier.
-func (s *Service) readableWhileQuiet(ctx context.Context, refs refset.Set) bool {
-	if !s.peers.Map().Cells[s.peers.Self().Cell].Joining {
-		return false // the backups that ask keep its log moving
+// firstLook polls the nodes by the directory as this replica has it, and returns the refs that this leaves in doubt.
+// It does not wait to learn first that the directory is current. In a cell whose log is quiet the nodes' answers show
+// that. Otherwise a barrier runs beside the poll, and the answers count for the packs whose records it has not changed.
+func (s *Service) firstLook(ctx context.Context, refs refset.Set) (doubtful refset.Set, _ error) {
+	tip, voters := s.log.Tip(), s.log.Voters()
+	quiet := s.peers.Map().Cells[s.peers.Self().Cell].Joining && tip.Index > 0 && tip.Index == s.log.Applied()
+	before, release := s.log.Snapshot()
+	defer release()
+	barrier := sync.OnceValue(func() error { return s.log.Barrier(ctx) })
+	if !quiet {
+		go barrier() //nolint:errcheck // it gives the same again below
 	}
-	tip := s.log.Tip()
-	if tip.Index == 0 || tip.Index != s.log.Applied() {
-		return false
-	}
-	voters := s.log.Voters()
 	unreadable, tips := s.poll(ctx, refs)
-	if len(unreadable) > 0 {
-		return false
+	// A poll ends once enough nodes have pieces, which may be too few voters.
+	if quiet && tip.Current(voters, tips) {
+		return unreadable, nil
 	}
-	if !tip.Current(voters, tips) {
-		// A poll ends once enough nodes have pieces, which may be too few voters.
-		if err := s.log.Barrier(ctx); err != nil {
-			return false
+	if err := barrier(); err != nil {
+		return nil, err
+	}
+	after, release := s.log.Snapshot()
+	defer release()
+	doubtful = unreadable.Clone()
+	for id, slots := range refs {
+		if !packdir.Unchanged(before, after, id) {
+			doubtful[id] = slots
 		}
 	}
-	return s.log.Applied() == tip.Index
+	return doubtful, nil
 }
 
 // confirmHere returns the refs that this cell cannot give back.
 func (s *Service) confirmHere(ctx context.Context, refs refset.Set) (refset.Set, error) {
-	if s.readableWhileQuiet(ctx, refs) {
-		return refset.Set{}, nil
+	refs, err := s.firstLook(ctx, refs)
+	if err != nil || len(refs) == 0 {
+		return refs, err
 	}
-	// A second look allows for shards that moved during the first.
+	// The last look allows for shards that moved during the one before.
 	for range 2 {
 		if err := s.log.Barrier(ctx); err != nil {
 			return nil, err
