@@ -13,45 +13,61 @@ import (
 
 // No backup is acknowledged until both sites have lately confirmed that they can read its key and all of its chunks (R19).
 
-// confirmationTTL is how long a site's answer counts.
-const confirmationTTL = 2 * time.Second
+const (
+	// confirmationTTL is how long a site's answer counts.
+	confirmationTTL = 2 * time.Second
+	// answeringTime allows for waking a group's members, each of which would ask by itself if the time ran out meanwhile.
+	answeringTime = confirmationTTL / 8
+)
+
+// overdue is a backup that must be confirmed anew.
+type overdue struct {
+	*member
+	refs refset.Set
+}
 
 // confirmTogether asks once more about all of a group's backups whose confirmation has grown old. It gives no verdict:
 // a member that does not get a yes here asks by itself, and so no other waits long for its cells.
 func (c *Committer) confirmTogether(ctx context.Context, members []*member) {
-	var (
-		overdue  []*member
-		own      []refset.Set
-		keysOpen []func(context.Context) error
-	)
-	all := refset.Set{}
+	var asking []overdue
 	for _, m := range members {
-		if m.Backup == nil || m.Err != nil || m.candidate.Alone || time.Since(m.asked) < confirmationTTL {
+		if m.Backup == nil || m.Err != nil || m.candidate.Alone || time.Since(m.asked) < confirmationTTL-answeringTime {
 			continue
 		}
 		if refs, err := c.Twin.Refs(m.ID); err == nil {
-			overdue, own = append(overdue, m), append(own, refs)
-			all.Merge(refs)
+			asking = append(asking, overdue{m, refs})
 		}
 	}
-	if len(overdue) < 2 {
-		return
+	defer timedCluster{waits: &c.waits, members: len(asking)}.note("confirm_again", time.Now())
+	// If the wait for some has aged the answers for the others, those ask again without them.
+	for tries := 0; tries < 2 && len(asking) > 1; tries++ {
+		var timely bool
+		if asking, timely = c.confirmed(ctx, asking); timely {
+			for _, m := range asking {
+				m.reconfirmed = true
+			}
+			return
+		}
+	}
+}
+
+// confirmed returns the backups that both sites say they can read, and whether all answers came in time.
+func (c *Committer) confirmed(ctx context.Context, asking []overdue) (whole []overdue, timely bool) {
+	all, keysOpen := refset.Set{}, make([]func(context.Context) error, len(asking))
+	for i, m := range asking {
+		all.Merge(m.refs)
+		keysOpen[i] = c.Keys.Confirm(m.Backup)
 	}
 	chunks := c.Claims.Confirm(all, site.ElectionPatience)
-	for _, m := range overdue {
-		keysOpen = append(keysOpen, c.Keys.Confirm(m.Backup))
-	}
 	ctx, cancel := context.WithTimeout(ctx, site.ElectionPatience)
 	defer cancel()
 	unreadable, _ := chunks(ctx) // silence is among the misses
-	for i, m := range overdue {
-		m.reconfirmed = unreadable.Without(own[i]).Len() == unreadable.Len() && keysOpen[i](ctx) == nil
-	}
-	if ctx.Err() != nil { // the wait for some has aged the answers for the others
-		for _, m := range overdue {
-			m.reconfirmed = false
+	for i, m := range asking {
+		if unreadable.Without(m.refs).Len() == unreadable.Len() && keysOpen[i](ctx) == nil {
+			whole = append(whole, m)
 		}
 	}
+	return whole, ctx.Err() == nil
 }
 
 // confirm is the last step before a member is acknowledged.

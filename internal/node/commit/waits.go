@@ -28,7 +28,7 @@ func (w *waits) add(step string, took time.Duration) {
 	w.totals[step] += took
 }
 
-// Waits returns the totals by step. "queue", "prepare" and "commit" follow each other, and an upload has no "prepare".
+// Waits returns the totals by step. "queue", "prepare", "commit" and "confirm_again" follow each other, and an upload has no "prepare".
 // The others are parts of those, and some overlap.
 func (c *Committer) Waits() map[string]time.Duration {
 	c.waits.mu.Lock()
