@@ -29,6 +29,8 @@ const (
 	gapPerCell     = time.Millisecond
 	cellsPerAnswer = 2
 	longestGap     = 300 * time.Millisecond
+	// A round that crowdedRound questions share costs each little, so the next waits half as long at most.
+	crowdedRound = 16
 	// timedAnswers is how many of the last answers count for that.
 	timedAnswers = 64
 	// roundsAtOnce start without a gap after a pause, so that a lone backup waits for nobody.
@@ -95,9 +97,9 @@ type collector struct {
 	mu   sync.Mutex
 	next *round // it has not started
 	// These set the gap.
-	lastCells int
-	took      [timedAnswers]time.Duration
-	answers   int
+	lastCells, lastQuestions int
+	took                     [timedAnswers]time.Duration
+	answers                  int
 }
 
 // noteAnswer takes the time in which a cell of this site has polled its nodes.
@@ -111,14 +113,18 @@ func (c *collector) noteAnswer(took time.Duration) {
 // gap returns the time between two rounds. The caller holds mu.
 func (c *collector) gap() time.Duration {
 	median := slices.Sorted(slices.Values(c.took[:]))[timedAnswers/2]
-	return min(time.Duration(c.lastCells)*max(gapPerCell, median/cellsPerAnswer), longestGap)
+	longest := longestGap
+	if c.lastQuestions >= crowdedRound {
+		longest /= 2
+	}
+	return min(time.Duration(c.lastCells)*max(gapPerCell, median/cellsPerAnswer), longest)
 }
 
 // round is one question to each cell, for each purpose.
 type round struct {
-	refs  map[Purpose]refset.Set
-	epoch vault.Cycle // the newest
-	bytes int
+	refs             map[Purpose]refset.Set
+	epoch            vault.Cycle // the newest
+	bytes, questions int
 
 	started chan struct{} // closed once the rest is set
 	asked   map[target]question
@@ -154,6 +160,7 @@ func (s *Service) join(request *Request, refs refset.Set) (*round, error) {
 		r.refs[request.Purpose] = refset.Set{}
 	}
 	r.refs[request.Purpose].Merge(refs)
+	r.questions++
 	r.epoch, r.bytes = max(r.epoch, vault.Cycle(request.Epoch)), r.bytes+request.SizeVT()
 	return r, nil
 }
@@ -161,7 +168,7 @@ func (s *Service) join(request *Request, refs refset.Set) (*round, error) {
 func (s *Service) startRound() {
 	s.collector.mu.Lock()
 	r := s.collector.next
-	s.collector.next, s.collector.lastCells = nil, r.cells()
+	s.collector.next, s.collector.lastCells, s.collector.lastQuestions = nil, r.cells(), r.questions
 	s.collector.mu.Unlock()
 	here := s.peers.Self().SiteID()
 	for purpose, refs := range r.refs {

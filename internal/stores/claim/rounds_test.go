@@ -94,6 +94,29 @@ func TestRoundsComeLessOftenWhileCellsAnswerSlowly(t *testing.T) {
 	})
 }
 
+func TestSlowCellsGetFewerRoundsUnlessManyShareEach(t *testing.T) {
+	roundsIn3s := func(between time.Duration) (rounds int64) {
+		inWideWorld(t, func(w *wideWorld) {
+			for cell := range w.delay {
+				w.delay[cell] = 100 * time.Millisecond
+			}
+			var all sync.WaitGroup
+			for range 2 { // the first 3 s set the pace
+				w.polls.Store(0)
+				for range 3 * time.Second / between {
+					all.Go(func() { assert.Empty(w, w.confirm(w.refs)) })
+					time.Sleep(between)
+				}
+			}
+			rounds = w.polls.Load() / (vault.Sites * (manyCells - 1))
+			all.Wait()
+		})
+		return rounds
+	}
+	require.InDelta(t, 10, roundsIn3s(50*time.Millisecond), 1)
+	require.InDelta(t, 20, roundsIn3s(5*time.Millisecond), 1)
+}
+
 func TestR19_ALoneQuestionWaitsForNoRound(t *testing.T) {
 	inWideWorld(t, func(w *wideWorld) {
 		began := time.Now()
