@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"maps"
-	"sync"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -44,16 +43,19 @@ func (s *Service) firstLook(ctx context.Context, refs refset.Set) (doubtful refs
 	quiet := s.peers.Map().Cells[s.peers.Self().Cell].Joining && tip.Index > 0 && tip.Index == s.log.Applied()
 	before, release := s.log.Snapshot()
 	defer release()
-	barrier := sync.OnceValue(func() error { return s.log.Barrier(ctx) })
+	passed := make(chan error, 1)
+	barrier := func() { passed <- s.log.Barrier(ctx) }
 	if !quiet {
-		go barrier() //nolint:errcheck // it gives the same again below
+		go barrier()
 	}
 	unreadable, tips := s.poll(ctx, refs)
-	// A poll ends once enough nodes have pieces, which may be too few voters.
-	if quiet && tip.Current(voters, tips) {
-		return unreadable, nil
+	if quiet {
+		if tip.Current(voters, tips) {
+			return unreadable, nil
+		}
+		barrier() // a poll ends once enough nodes have pieces, which may be too few voters
 	}
-	if err := barrier(); err != nil {
+	if err := <-passed; err != nil {
 		return nil, err
 	}
 	after, release := s.log.Snapshot()
