@@ -250,9 +250,8 @@ func (n *node) openRebuild() error {
 			return n.twin.Note(ctx, nonce, event)
 		},
 		Credential: n.config.Credential, Trust: n.config.Trust,
-		TwinByLeader: func() wire.Caller { return n.twin.TwinByLeader() },
-		Forced:       n.config.ForceFromSurvivors,
-		KeptRecords:  n.replica.Vector, SharedRecords: n.revocations().SharedWrites(), KeepSpare: n.spare.TakeLog,
+		Forced:      n.config.ForceFromSurvivors,
+		KeptRecords: n.replica.Vector, SharedRecords: n.revocations().SharedWrites(), KeepSpare: n.spare.TakeLog,
 		CopySpare: func(ctx context.Context, from wire.Caller) error { return n.records.CopySpare(ctx, from) },
 		CopyRecords: func(ctx context.Context, from wire.Caller, barrier bool) error {
 			return n.records.Copy(ctx, from, barrier)

@@ -31,7 +31,8 @@ var (
 	// Calls to the twin overlap, so that none waits for a round trip.
 	twinMarkingLimits = batch.Limits{InFlight: 16, BatchWeight: 1 << 12, QueueWeight: 1 << 20}
 
-	markCommitsCall = wire.NewMethod[Page, Nothing]("rebuild.mark-commits", vault.RoleNode, wire.NeedsLeader)
+	// At the leader, the commits of all this cell's nodes share their rounds of writes.
+	markCommitsCall = wire.NewMethod[Page, Nothing]("rebuild.mark-commits", vault.RoleNode, wire.NeedsLeader|wire.LeaderFirst)
 )
 
 // filingOrder is the order in which this node's log has lately filed backups. Places count from 1.
@@ -103,7 +104,7 @@ func (s *Service) markAtTwin(ids []vault.BackupID) ([]struct{}, error) {
 	for _, id := range ids {
 		request.Items = append(request.Items, id[:]...)
 	}
-	_, err := markCommitsCall.Call(ctx, s.TwinByLeader(), request)
+	_, err := markCommitsCall.Call(ctx, s.twin(), request)
 	return make([]struct{}, len(ids)), err
 }
 

@@ -47,8 +47,6 @@ type Config struct {
 	Audit  func(context.Context, *catalog.Event) error
 	// Note is Audit, once for each nonce.
 	Note func(ctx context.Context, nonce uint64, event *catalog.Event) error
-	// TwinByLeader reaches the twin, its leader first. The commits of all this cell's nodes then share their marks there.
-	TwinByLeader func() wire.Caller
 	// Forced is an operator's word, for this start, that a bare majority of the voters may go on.
 	Forced bool
 	// Credential is the node's own, and Trust the cluster's. They sign and check the seals of the audit trail.

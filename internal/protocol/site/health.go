@@ -2,6 +2,7 @@ package site
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -35,6 +36,8 @@ var remembered = [troubles]time.Duration{
 // it out again. It only steers calls: no answer depends on it. Its subjects are vault.NodeID, vault.CellID and vault.Site.
 type Health struct {
 	Hedges Hedges
+	// TwinLeader is the node that the twin last named as its leader, or 0.
+	TwinLeader atomic.Uint32
 
 	mu   sync.RWMutex
 	last map[troubleOf]time.Time

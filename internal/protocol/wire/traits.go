@@ -52,6 +52,9 @@ const (
 	Prompt
 	// AnyMember can be served by any node of the cell, so a slow one sends callers from other cells on.
 	AnyMember
+	// LeaderFirst is sent to the twin's leader, if that is known. Any other node would pass a command on to that one,
+	// wait for word of the commit and apply it, which doubles the nodes that must wake in turn.
+	LeaderFirst
 	// Heavy is a read that can take many megabytes to answer, however small its request. A credential's take turns
 	// at each node, and a large reply may be dropped for want of room.
 	Heavy

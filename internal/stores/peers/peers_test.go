@@ -25,6 +25,7 @@ import (
 
 var (
 	count = wire.NewMethod[peers.Ping, peers.Ping]("count", vault.RoleNode, wire.Ordinary)
+	order = wire.NewMethod[peers.Ping, peers.Ping]("count", vault.RoleNode, wire.LeaderFirst)
 	hang  = wire.NewMethod[peers.Ping, peers.Ping]("hang", vault.RoleNode, wire.Ordinary)
 )
 
@@ -95,6 +96,24 @@ func TestCellsSpreadEvenlyAndTwinsPairUp(t *testing.T) {
 		synctest.Wait()
 		require.Zero(t, call(t, site.Twin(nodes[1])))
 		require.EqualValues(t, 1, nodes[5].calls.Load())
+	})
+}
+
+func TestOnlyCommandsGoToTheTwinsLeaderAndNobodyNeedsIt(t *testing.T) {
+	simulate(t, func(t *testing.T, _ *testnet.Memory, nodes []*node) {
+		served := func(method wire.Method[peers.Ping, peers.Ping]) int {
+			_, err := method.Call(t.Context(), site.Twin(nodes[1]), &peers.Ping{})
+			require.NoError(t, err)
+			return slices.IndexFunc(nodes, func(n *node) bool { return n.calls.Swap(0) > 0 })
+		}
+		require.Equal(t, 4, served(order))
+		nodes[1].Health().TwinLeader.Store(nodes[3].Self().Id)
+		require.Equal(t, []int{3, 4}, []int{served(order), served(count)})
+		nodes[3].server.Close()
+		synctest.Wait()
+		require.Equal(t, 4, served(order))
+		nodes[1].Health().TwinLeader.Store(nodes[9].Self().Id)
+		require.Equal(t, 4, served(order), "that node is of another cell")
 	})
 }
 

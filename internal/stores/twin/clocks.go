@@ -160,7 +160,7 @@ func (s *Service) probeTwin(ctx context.Context, request *ProbeRequest) (*Readin
 func (s *Service) readThere(ctx context.Context, request *ProbeRequest) (*Reading, error) {
 	for {
 		reading, err := probeCall.Call(ctx, s.twin(), request)
-		s.twinLeader.Store(reading.GetLeader())
+		s.config.Peers.Health().TwinLeader.Store(reading.GetLeader())
 		if err == nil {
 			err = s.learnFence(ctx, reading.Fence)
 		}

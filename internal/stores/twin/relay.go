@@ -10,7 +10,6 @@ import (
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/site"
-	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
 // relayLimits weighs commands in bytes. Enough batches overlap to fill the link's round trip.
@@ -41,7 +40,7 @@ func (s *Service) relayBatch(commands []*catalog.Command) ([]*catalog.Result, er
 	defer cancel()
 	var reply *catalog.Results
 	err := s.PastFence(ctx, catalog.BatchOf(commands), func(command *catalog.Command) (err error) {
-		reply, err = relayCall.Call(ctx, s.TwinByLeader(), command)
+		reply, err = relayCall.Call(ctx, s.twin(), command)
 		return err
 	})
 	if err != nil {
@@ -51,16 +50,6 @@ func (s *Service) relayBatch(commands []*catalog.Command) ([]*catalog.Result, er
 		return nil, vault.Errorf(vault.Unknown, "the other site gave %d results for %d commands", len(reply.Results), len(commands))
 	}
 	return reply.Results, nil
-}
-
-// TwinByLeader reaches the twin, and tries its leader first. Any other node would pass a command on to that one,
-// wait for word of the commit and apply it, which doubles the nodes that must wake in turn.
-func (s *Service) TwinByLeader() wire.Caller {
-	leader := vault.NodeID(s.twinLeader.Load())
-	if leader == 0 {
-		return s.twin()
-	}
-	return wire.Failover(s.config.Peers.Node(leader), s.twin())
 }
 
 // PastFence has send take a command to the twin's log, and again if the twin's fence has moved.

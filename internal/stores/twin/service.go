@@ -38,7 +38,7 @@ var (
 
 // Calls from a cell to its twin, and from any node to a backup's home.
 var (
-	relayCall  = wire.NewMethod[catalog.Command, catalog.Results]("twin.relay", vault.RoleNode, wire.NeedsLeader)
+	relayCall  = wire.NewMethod[catalog.Command, catalog.Results]("twin.relay", vault.RoleNode, wire.NeedsLeader|wire.LeaderFirst)
 	probeCall  = wire.NewMethod[ProbeRequest, Reading]("twin.probe", vault.RoleNode, wire.NeedsLeader)
 	behindCall = wire.NewMethod[Uploads, Behind]("twin.behind", vault.RoleNode, wire.NeedsLeader)
 	shredCall  = wire.NewMethod[Uploads, catalog.Results]("twin.shred", vault.RoleNode, wire.NeedsLeader)
@@ -134,7 +134,6 @@ type Service struct {
 	probes      [probeKinds]probers
 	trailCopies *batch.Batcher[struct{}, struct{}]
 	fence       atomic.Uint64             // the twin's, as of the last probe
-	twinLeader  atomic.Uint32             // likewise, or 0
 	touched     atomic.Pointer[touch]     // the last call that the twin answered
 	touchFailed atomic.Bool               // and whether it has failed to answer a later one
 	allCutOff   atomic.Pointer[time.Time] // when no cellmate was last found to reach it
