@@ -238,3 +238,38 @@ func TestR32_AnOlderCopyAndANodesConfigMakeUpForALostFile(t *testing.T) {
 		h.restoresFromEachSiteAlone()
 	})
 }
+
+func TestR32_ACredentialThatAnEarlierReleaseRenewedPutsItsKeyOnRecord(t *testing.T) {
+	inHospital(t, 1, func(t *testing.T, h *hospital) {
+		cfg, path := h.enrol(h.admin, client.Grant{Name: "audra", Roles: client.RoleAuditor})
+		// Such a renewal has no proof, and left only its end in the record.
+		id, err := cfg.Identity()
+		require.NoError(t, err)
+		id.Expires, id.Proofs = id.Expires+200*24*3600, ""
+		issuer, err := h.Machines[0].Config.Issuer()
+		require.NoError(t, err)
+		cfg.Credential, err = issuer.Issue(*id)
+		require.NoError(t, err)
+		require.NoError(t, cfg.Save(path))
+		audra := h.open(cfg, client.Options{})
+		require.NoError(t, audra.Register(h.Ctx))
+		doubtful := func() []string {
+			plan, err := h.admin.PlanRotation(h.Ctx, nil)
+			require.NoError(t, err)
+			return names(plan.Doubtful)
+		}
+		require.Equal(t, []string{"audra"}, doubtful())
+
+		renewed, err := audra.RenewIfDue(h.Ctx, path)
+		require.NoError(t, err)
+		require.True(t, renewed)
+		require.Empty(t, doubtful())
+		require.NoError(t, h.rotate(h.Ctx, client.RotateOptions{NoWait: true}))
+		cfg, err = config.LoadClient(path)
+		require.NoError(t, err)
+		renewed, err = h.open(cfg, client.Options{}).RenewIfDue(h.Ctx, path)
+		require.NoError(t, err)
+		require.False(t, renewed)
+		require.NoError(t, h.ListAs(h.open(cfg, client.Options{})))
+	})
+}
