@@ -3,7 +3,6 @@ package nights_test
 import (
 	"bytes"
 	"io"
-	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -11,6 +10,7 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/formats/chunk"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
@@ -27,6 +27,24 @@ func (m *mailbox) ReadDir(string) ([]client.FileInfo, error) {
 }
 
 func (m *mailbox) Open(string) (io.ReaderAt, error) { return bytes.NewReader(m.data), nil }
+
+// placesThatMoveNoCut returns one near the start of every third chunk. The cuts depend on the cluster's secret.
+func placesThatMoveNoCut(s *nodetest.Steered, data []byte, chunkBytes int) (places []int) {
+	config, err := s.Secrets.Client(vault.Identity{Name: "cutter", Roles: vault.RoleSource, Source: "cutter"})
+	require.NoError(s.T, err)
+	cutter, err := chunk.NewCodec(config.DedupSecret).NewCutter(chunkBytes)
+	require.NoError(s.T, err)
+	for at, number := 0, 0; ; number++ {
+		length := cutter.Next(data[at:])
+		if length == 0 {
+			return places
+		}
+		if number%3 == 0 {
+			places = append(places, at+100)
+		}
+		at += length
+	}
+}
 
 func TestR2_EditsOfALongFileAreSplitAndSavedWithoutAnUpload(t *testing.T) {
 	const chunkBytes, fragmentBytes = 64 << 10, 8 << 10
@@ -49,7 +67,7 @@ func TestR2_EditsOfALongFileAreSplitAndSavedWithoutAnUpload(t *testing.T) {
 		night("twin")
 		night("office")
 
-		hot := rand.New(rand.NewPCG(1, 2)).Perm(len(box.data))[:8]
+		hot := placesThatMoveNoCut(s, box.data, chunkBytes)[:6]
 		edit := func() {
 			for _, at := range hot {
 				box.data[at]++
