@@ -2,7 +2,6 @@ package restore
 
 import (
 	"fmt"
-	"reflect"
 	"slices"
 	"sync"
 
@@ -20,8 +19,7 @@ const (
 	maxRuns = 4096
 	// directWriters fill and write a buffer at once, each of directWriteBytes: a batch of default chunks.
 	directWriters, directWriteBytes = 20, 9 << 18
-	// blockBytes is the alignment of a direct write, in the file and in memory.
-	blockBytes = 4096
+	blockBytes                      = buf.BlockBytes
 )
 
 // run is a stretch of a file.
@@ -148,10 +146,7 @@ func newDirectBuffers() chan []byte {
 	return free
 }
 
-func aligned(size int) []byte {
-	bytes := buf.Make(size + blockBytes)
-	return bytes[-reflect.ValueOf(bytes).Pointer()%blockBytes:][:size]
-}
+func aligned(size int) []byte { return buf.Aligned(buf.Make(size + blockBytes))[:size] }
 
 // write takes whole blocks at start, of which only blocks[from:to] is known.
 func (d *direct) write(blocks []byte, start int64, from, to int) error {
