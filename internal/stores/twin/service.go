@@ -128,7 +128,7 @@ type Service struct {
 	swaps       *batch.Batcher[*catalog.Command, *catalog.Result] // decisions on redactions, which the twin may be slow to make
 	behind      *batch.Batcher[[]byte, bool]
 	drains      *batch.Batcher[vault.BackupID, bool]
-	waves       *batch.Batcher[waveMember, struct{}]
+	waves       waves
 	twinShreds  waveCall
 	twinSigns   waveCall
 	probes      [probeKinds]probers
@@ -156,7 +156,6 @@ func New(config Config) (*Service, error) {
 	s.decisions = batch.New(relayLimits, s.decideBatch)
 	s.swaps = batch.New(relayLimits, s.decideBatch)
 	s.behind = batch.New(behindLimits, s.behindBatch)
-	s.waves = newWaves()
 	s.drains = batch.New(drainLimits, s.drainBatch)
 	for kind := range s.probes {
 		s.probes[kind] = probers{newProber(s.readHere), newProber(s.readThere)}

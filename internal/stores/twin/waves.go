@@ -2,10 +2,10 @@ package twin
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/batch"
-	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
@@ -22,47 +22,69 @@ const waveLinger = 10 * time.Millisecond
 // waveGap bounds the wait for the wave ahead, which may itself be waiting for a restore or for the other site.
 const waveGap = 250 * time.Millisecond
 
-var (
-	waveLimits = batch.Limits{InFlight: 1, BatchWeight: 1 << 20, QueueWeight: 1 << 20}
-	// A call may wait for a restore's lease, so many run at once.
-	waveCallLimits = batch.Limits{InFlight: 1024, BatchWeight: 512, QueueWeight: 1 << 20, Gap: 25 * time.Millisecond, Linger: waveLinger}
-)
+// A call may wait for a restore's lease, so many run at once.
+var waveCallLimits = batch.Limits{InFlight: 1024, BatchWeight: 512, QueueWeight: 1 << 20, Gap: 25 * time.Millisecond, Linger: waveLinger}
 
-// newWaves holds changes back while the wave ahead is under way.
-func newWaves() *batch.Batcher[waveMember, struct{}] {
-	return batch.New(waveLimits, func(wave []waveMember) ([]struct{}, error) {
-		cohort := batch.NewCohort(len(wave))
-		for _, one := range wave {
-			one.leaves <- cohort
-		}
-		ctx, cancel := context.WithTimeout(context.Background(), waveGap)
-		defer cancel()
-		for _, one := range wave {
-			select {
-			case <-one.ended:
-			case <-ctx.Done():
-			}
-		}
-		if len(wave) > 1 { // their clients may each have another change to make
-			pace.Sleep(ctx, waveLinger)
-		}
-		return make([]struct{}, len(wave)), nil
-	})
+// waves holds changes back while the wave ahead is under way.
+type waves struct {
+	mu      sync.Mutex
+	blocked bool  // by the wave ahead
+	next    *wave // nil unless a change is waiting
 }
 
-type waveMember struct {
-	leaves chan *batch.Cohort
-	ended  chan struct{}
+type wave struct {
+	size, ended int
+	left        chan struct{}
+	// These are set as it leaves.
+	cohort  *batch.Cohort
+	unblock *time.Timer
 }
 
 // setOut returns once a change's wave has left, with the context for its steps. Call end when the change has ended.
-func (s *Service) setOut(ctx context.Context) (_ context.Context, end func(), _ error) {
-	one := waveMember{make(chan *batch.Cohort, 1), make(chan struct{})}
-	if err := s.waves.Add(one, 1).Refusal(); err != nil {
-		return ctx, nil, err
+func (w *waves) setOut(ctx context.Context) (_ context.Context, end func()) {
+	w.mu.Lock()
+	if w.next == nil {
+		w.next = &wave{left: make(chan struct{})}
 	}
-	ctx, leave := (<-one.leaves).Join(ctx)
-	return ctx, func() { leave(); close(one.ended) }, nil
+	own := w.next
+	if own.size++; !w.blocked {
+		w.sendNext()
+	}
+	w.mu.Unlock()
+	<-own.left
+	ctx, leave := own.cohort.Join(ctx)
+	return ctx, func() {
+		leave()
+		w.end(own)
+	}
+}
+
+// sendNext follows the wave ahead. The caller holds mu.
+func (w *waves) sendNext() {
+	next := w.next
+	if w.next, w.blocked = nil, next != nil; next == nil {
+		return
+	}
+	next.cohort = batch.NewCohort(next.size)
+	next.unblock = time.AfterFunc(waveGap, func() {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.sendNext()
+	})
+	close(next.left)
+}
+
+func (w *waves) end(of *wave) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	of.ended++
+	switch {
+	case of.ended < of.size || !of.unblock.Stop():
+	case of.size > 1 || w.next != nil: // its clients may each have another change to make
+		of.unblock.Reset(waveLinger)
+	default:
+		w.sendNext()
+	}
 }
 
 // waveCall asks the twin to do one thing for a backup, in one call with all who ask at the same time.

@@ -141,3 +141,35 @@ func TestAnOrdinaryNightKeepsToItsCounts(t *testing.T) {
 		assert.Positive(t, cold[shardReads]*cold[uploads], "the meter sees both")
 	})
 }
+
+func TestErasuresThatOverlapShareTheirSteps(t *testing.T) {
+	nodetest.WithSteeredMap(t, 1, oneHostASite, func(t *testing.T, s *nodetest.Steered) {
+		const crowd, gap = 48, 10 * time.Millisecond
+		from, counter := s.Client("east"), newMeter(s)
+		var made []client.BackupID
+		for number := range uint64(crowd) {
+			m := newMachine(s, number)
+			clear(m.files)
+			m.add(number)
+			made = append(made, m.backUp(from).ID)
+		}
+		s.Ail(&nodetest.Ailment{Sync: 2 * time.Millisecond, Delay: time.Millisecond})
+		time.Sleep(10 * time.Second)
+		counts := counter.during(func() {
+			var all sync.WaitGroup
+			for _, id := range made {
+				time.Sleep(gap)
+				all.Go(func() {
+					_, err := from.Erase(t.Context(), id)
+					assert.NoError(t, err)
+				})
+			}
+			all.Wait()
+		})
+		t.Log(counts)
+		assert.Positive(t, counts["twin.shred"])
+		for name, most := range map[string]int{calls: 65 * crowd, "twin.shred": crowd / 3, "keys.destroy": 16 * crowd / 3} {
+			assert.LessOrEqual(t, counts[name], most, name)
+		}
+	})
+}
