@@ -48,6 +48,10 @@ const manyEntries = 16 << 10
 func (r *Review) Walk(ctx context.Context, t Tree, visit func(*Node) error) error {
 	began := time.Now()
 	listed := r.takeCensus(ctx)
+	if recall := r.disk.recall.Load(); recall != nil {
+		recall.walking.Store(true)
+		defer r.disk.recall.Store(nil)
+	}
 	if t != Tree(r.disk) || listed == nil || !r.disk.stoodStill(listed, began) {
 		return Walk(ctx, t, visit)
 	}
@@ -63,13 +67,15 @@ func (r *Review) Walk(ctx context.Context, t Tree, visit func(*Node) error) erro
 	return nil
 }
 
+// showsChanges reports whether every change to a folder's names moves its change time.
+func (v volume) showsChanges() bool { return v.local && v.changeTime == kept && !v.settable }
+
 // stoodStill reports whether each folder among the nodes is known to hold the names that it held at some time before they were listed.
 func (d *Disk) stoodStill(listed []*Node, since time.Time) bool {
 	trusted := map[uint64]bool{}
 	for _, p := range d.places {
 		if p.named && p.node.Kind == tree.Dir {
-			v := d.volumeOf(p.node.Device, p.handle)
-			trusted[p.node.Device] = v.local && v.changeTime == kept && !v.settable
+			trusted[p.node.Device] = d.volumeOf(p.node.Device, p.handle).showsChanges()
 		}
 	}
 	return !slices.ContainsFunc(listed, func(n *Node) bool {
@@ -110,6 +116,7 @@ func (r *Review) takeCensus(ctx context.Context) (listed []*Node) {
 		}
 		if nodes == manyEntries {
 			cores.Need()
+			d.recall.Store(newRecall())
 		}
 		if len(c.entries)%namesAtOnce == 0 {
 			Pulse(ctx)

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/lockvault/lockvault/internal/base/cores"
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -85,6 +86,7 @@ type Disk struct {
 	// These belong to the walk's review, once the disk is open.
 	symlinks symlinks
 	census   census
+	recall   atomic.Pointer[recall] // nil but during a large tree's census and the walk after it
 
 	snapshot *standIn // nil unless one is read in place of the named path
 
