@@ -95,6 +95,12 @@ func (o *offers) keepFresh(ctx context.Context) {
 	}
 }
 
+// inUse reports whether this node has acted as a hub lately.
+func (o *offers) inUse() (used bool) {
+	o.inTurn(func() { used = o.newer != nil || o.older != nil })
+	return used
+}
+
 // lookUp answers for the chunks that were offered lately, and returns the others.
 func (o *offers) lookUp(ids []byte) (out answers, rest share) {
 	out, rest = newAnswers(len(ids)/idBytes), newShare(len(ids)/idBytes, idBytes)

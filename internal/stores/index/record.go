@@ -43,7 +43,9 @@ func recordsOf(o op, offered []byte, winners answers) []byte {
 
 // record takes the records of a pack to their owners at both sites, and does not wait. Owners that go on missing any are told to refill.
 func (s *Service) record(pack vault.PackID, rows []byte) {
-	s.hub.offers.record(rows) // if this node is the hub, the rows go to another
+	if s.hub.offers.inUse() { // this node may be the hub, and the rows go to another
+		s.hub.offers.record(rows)
+	}
 	s.undelivered.add(pack, 1)
 	s.unsettled.add(pack, 1)
 	go func() {
