@@ -14,6 +14,8 @@ Linux moves a file's times at the first write to a clean mapped page, and not ag
 | Ask `cachestat` for dirty pages, and read such files again next time | Every fresh file would be read twice, and the tree would need a new flag, which released clients refuse. |
 | Find writers with a read lease | Only for a file's owner, and it can make the application's own `open` fail. |
 
+A fresh file that has no writer [is no longer written out](races-of-first-backups.md#the-client).
+
 Overlayfs does not pass `sync_file_range` down, but does pass down `FIEMAP` with its sync flag. On tmpfs pages are never clean, so
 its files are always read. An overlay on tmpfs cannot be told from one on a disk by `statfs` or, in a container, by its options. But there `FIEMAP` fails.
 So a file whose pages could not be cleaned is saved with a change time of 0, and the next backup reads it. That took the place of a check of each listed file's device.

@@ -63,7 +63,7 @@ This is one run of 4d042949. Two generators played their first night ahead of th
 - **Night 3: the slowest 1% waited for others.** Three quarters of them were in two cells of one site, whose worst entry nodes stood on hosts that were a third idle, and waited for packs and for their twins.
 - **Night 1: over half of a backup's time went to building its record,** which should take microseconds. By reading, a source's first backup asks two or three other catalog cells for earlier ones,
   in case release 0.3.0 had moved it, and a group asks for 24 members in turn. With two generators alone it was still a third.
-  A new cluster now notes that no such release has run it, and asks nobody. An upgraded one cannot know, and still asks.
+  A new cluster now notes that no such release has run it, and asks nobody. An upgraded one [finds that out](races-of-first-backups.md#sources-that-were-never-moved).
 - 59% of the nodes' CPU in night 2 was on nodes that took no backups: they apply the logs, and hold the index and the packs.
 
 **The run failed at its end.** No backup failed, and three generators found their listings and 336,960 restores right. The other seventeen ended with exit 5 in one restore each.
