@@ -91,7 +91,7 @@ I sent the parts' commits to the entry node, where uploads' commits form groups.
 Holding commits back would slow the client by as much as it saves the nodes. To do better, a part must stop being a backup: one record for the upload, to which each part adds its refs.
 
 Small streams are the next gap. Forty at once cost the nodes 1.2 s, against 0.5 for forty folders, since a stream cannot be read again and so takes no Save.
-Streams of 1 KB to 2 GB, and 20,000 tiny files, showed no other step. They were timed through the command line, which is a thin layer over the Go client.
+Streams of 1 KB to 160 MB, 2 GB of zeros, and 20,000 tiny files, showed no other step. They were timed through the command line, which is a thin layer over the Go client.
 
 ## Beside restic
 
