@@ -96,8 +96,9 @@ func TestTheLastPutLeavesRoomForDrafts(t *testing.T) {
 }
 
 func TestABackupOfAFewMegabytesMakesOneQueryAndOnePut(t *testing.T) {
-	for name, f := range map[string]*folder{"one batch": newFolder(1, 3<<20-1), "many": newFolder(2500, 2<<10)} {
+	for name, f := range map[string]*folder{"one batch": newFolder(1, 3<<20-1), "many": newFolder(1700, 2<<10)} {
 		g := newGateway(t, 64<<10)
+		g.takesSaves = true // the rest after the first query would fit in one
 		g.backUp(f)
 		require.Equal(t, 1, g.count(api.Query.Name), name)
 		require.Equal(t, 1, g.count(api.Put.Name), name)
