@@ -53,7 +53,7 @@ These are single runs of night 2 on 32 cores, in this order. The first run of a 
 | 256 members | 152 | 8.7 | 0.54 | 1.91 |
 | 128 members | 166 | 9.4 | 0.65 | 1.91 |
 
-I had expected more groups to cost more. They cost less, and at least the probes and the door's questions that late backups cause went away.
+I had expected more groups to cost more. They cost less, though part of that may be the first run's slowness. On five cores, which never idle, the ratio stayed at 2.33.
 The bound hardly matters below 256, since a group still waits until the one ahead has stored its packs. So it is now the 64 that gathering already had.
 
 A group also gathered only after another had left. So the first backup after each pause made a group by itself, though many were known to be reading. It now gathers before it leaves.
@@ -97,8 +97,55 @@ On separate machines some hosts lose half of their time to other tenants, and ea
 - **Decisions, their confirmations and the marks go to the twin's leader.** Another node had to pass each on, hear of its commit and apply it. That takes four of about thirty one-way hops away, and one host out of the path. The groups of all entry nodes also share the twin's marks now.
 - **A busy log's majority is its quickest voters,** by a moving mean of their calls. It used to be those that propose, which on separate machines is all of them, until one took 50 ms.
 
+Neither has been timed by itself, since one machine has no slow wake-ups to save. `lockvault_node_backup_wait_seconds_total` will show them in `commit_decide` and `commit_log`.
+
 Letting the home's leader drive the decision would save two more hops, but it would build the twin's commands for the whole cell. That was not built.
 
 ## The catalog in columns
 
 It was again not built. Applying is 14% of the nodes' CPU on 16 nodes, but a quarter of that is erasures, and opening and decoding take a fifth. Filing the members, which columns would shorten, is 6%.
+
+## The figures
+
+These are night 2 of `bench night --nights 2` on 32 cores of an AMD EPYC, in this order, **without the final listings and restores**. The new build is 4d83d00d, with all other work up to it.
+
+| Nodes | Build | Window, s | p99, s | The nodes' CPU, s | Over the clients' |
+| --- | --- | --- | --- | --- | --- |
+| 16 | 0.7.0 | 9.95 | 0.78 | 174 | 2.76 |
+| 16 | New | 8.23 | 0.75 | 117 | 1.83 |
+| 16 | 0.7.0 | 8.98 | 0.58 | 163 | 2.82 |
+| 16 | New | 8.35 | 0.76 | 121 | 1.95 |
+| 1,000 | New | 11.06 | 0.91 | 192 | 2.92 |
+| 1,000 | 0.7.0 | 13.96 | 0.99 | 265 | 4.17 |
+| 1,000, aged | New | 13.78 | 1.34 | 213 | 3.08 |
+| *Earlier, in the sitting above:* 1,000, aged | With the stall mended, and groups still in turn | 15.5 | 1.28 | 222 | 2.91 |
+| 1,000 | That, with groups of 256 beside each other | 9.9 | 0.71 | 161 | 2.55 |
+
+In each sitting the first run of 1,000 nodes was slow, perhaps since it touches 30 GB of fresh memory. That was the young store once, and the aged one once.
+So the aged store's ratio is 5% and 14% above the young one's, but 21% if the two later runs are compared. **The aim of 15% is not shown.** Before, it was 65%.
+
+| Aim, as a share of 0.7.0 | Aim | Now | Floor |
+| --- | --- | --- | --- |
+| The nodes' CPU on 16 nodes | 0.47 | **0.66, 0.69** | 0.19 |
+| That window | 0.62 | **0.83, 0.93** | About 0.3 |
+| The nodes' CPU on 1,000 | 0.5 | **0.70** | 0.13 |
+
+**On 16 nodes no one thing bounds the CPU.** Groups have 300 members, so their fixed cost is under a tenth. The rest goes by the backup. This is one profile on five cores, scaled to 2.3 ms, beside the floor's unit costs, which were timed warm and alone.
+
+| µs a backup | Now | Floor | What the floor leaves out |
+| --- | --- | --- | --- |
+| Sockets, TLS records and frames | 485 | 48 | The wake-up for each call, and the kernel's share of a new connection |
+| Applying on 16 replicas | 370 | 68 | Seven rows for each backup, out of the processor's caches |
+| Hello, the tree, the comparison and the record | 295 | 20 | Decoding the parent, and naming the line |
+| The handshake, accept and close | 265 | 112 | `crypto/tls` around the key exchange |
+| The scheduler and the collector | 240 | 0 | |
+| The index | 185 | 30 | Its journal and its standby |
+| Keys, marks, erasures and cleanup | 145 | 27 | |
+| Packs and R19 | 120 | 27 | |
+| Checking chunks | 105 | 60 | |
+| Raft and its log | 90 | 0 | It counts only their bytes |
+
+**The window** is all CPU over 32 cores, the clients' 63 s included, so 5.6 s at best today. About 22 cores are busy. Each entry node stores one group's packs at a time, and that takes a crossing of the link.
+
+**On 1,000 nodes** the other cells add 45 to 70 s. Idling is about 8 of those. The rest is the waking of cold processes for packs, for cleanup's entries in every cell's log, and for polls.
+An aged store adds about 70 rounds of 800 polls. Only a longer gap can cut those while R19 stands, and each backup would wait for it.
