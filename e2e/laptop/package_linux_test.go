@@ -47,7 +47,7 @@ func TestTheClientPackageBacksUpAndSaysWhatItLacks(t *testing.T) {
 			lacking = append(lacking, line[1])
 		}
 	}
-	require.ElementsMatch(t, strings.Fields("bench cell credential dashboard demo dev init node site tiebreaker"), lacking)
+	require.ElementsMatch(t, strings.Fields("bench cell credential dashboard demo dev init node secret site tiebreaker"), lacking)
 
 	c, folder := e2e.StartCluster(t), e2e.MakeTree(t, 1, 5, 100_000)
 	c.Shell(program + " backup " + folder + " --source laptop; " + program + " restore latest --source laptop " + dir + "/restored")
