@@ -43,6 +43,9 @@ Given a config it uses that cluster, and leaves backups there that are locked fo
 	cmd.Flags().Uint64Var(&options.Seed, "seed", 1, "chooses the data and the schedule")
 	cmd.Flags().Float64Var(&options.Scale, "scale", 1, "multiplies the number of machines")
 	cmd.Flags().IntVar(&options.AtOnce, "at-once", 2048, "backups that run at the same time")
+	// Gains the queue that a real schedule builds at a slow node. Off, since it caps the throughput. Turn it on to measure the tail
+	// under a fault. See journal/slowness-as-routing.md.
+	cmd.Flags().Float64Var(&options.Rate, "rate", 0, "after the first night, start so many backups a second, up to --at-once, and time each from when it was due")
 	cmd.Flags().IntVar(&options.Nights, "nights", night.Nights, "nights to play; the last takes the place of night 5")
 	everyFlag(cmd.Flags(), &options.Every)
 	// Gains night 5's time without erasures and cleanup (5.5 s on 0.4.0: docs/figures.md). Off, since a real night has them. Turn it on when
@@ -79,6 +82,9 @@ Given a config it uses that cluster, and leaves backups there that are locked fo
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if !(options.Scale > 0 && options.Scale <= maxScale) || options.AtOnce < 1 {
 			return vault.Errorf(vault.Invalid, "--scale must be above 0 and at most %d, and --at-once at least 1", maxScale)
+		}
+		if !(options.Rate == 0 || options.Rate >= 1) {
+			return vault.Errorf(vault.Invalid, "--rate must be at least 1")
 		}
 		if options.Nights < 2 || options.Nights > maxNights {
 			return vault.Errorf(vault.Invalid, "--nights must be from 2 to %d", maxNights)

@@ -30,7 +30,7 @@ qcow2 disks that are saved by dirty bitmaps. That needs root, btrfs-progs, qemu-
 	large := cmd.Flags().Bool("real", false, "play 30 nights of large machines instead")
 	firstAtOnce := cmd.Flags().Int("first-at-once", 0, "with --real, first backups that run at the same time (default all)")
 	onDisk := cmd.Flags().String("on-disk", "", "with --real, keep the machines in this `DIR` on btrfs, and use snapshots and dirty bitmaps")
-	for _, name := range []string{"at-once", "every", "no-cleanup", "kill-leader", "kill-nodes", "site-away"} {
+	for _, name := range []string{"at-once", "rate", "every", "no-cleanup", "kill-leader", "kill-nodes", "site-away"} {
 		cmd.MarkFlagsMutuallyExclusive("real", name)
 	}
 	small := cmd.RunE

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/tools/bench/fleet"
 	"github.com/lockvault/lockvault/internal/tools/bench/stage"
 )
@@ -30,6 +31,8 @@ type Options struct {
 	Seed   uint64
 	Scale  float64
 	AtOnce int
+	// Rate, if set, is how many backups are due each second, whatever became of the earlier ones. Each is timed from when it was due.
+	Rate float64
 	// Nights is how many are played. More of them age the store.
 	Nights int
 	// Every, if set, starts each window on a multiple of it, so that several generators' coincide.
@@ -229,6 +232,10 @@ func (r *run) window(ctx context.Context, background *errgroup.Group, turns []fl
 			figures.Held = time.Since(asked).Seconds()
 		}
 		began := time.Now()
+		if r.Rate > 0 && figures.Night > 1 {
+			began = figures.Opened.Add(time.Duration(float64(i) / r.Rate * float64(time.Second)))
+			pace.Sleep(ctx, time.Until(began))
+		}
 		result, err := r.BackUp(ctx, turn)
 		if err != nil {
 			return err
