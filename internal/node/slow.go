@@ -55,6 +55,9 @@ func (n *node) noteSlow(id vault.NodeID, slow bool) {
 		}
 	case slow:
 		n.logger.Warn("demoted: this node answers, or applies the log, far later than its cellmates")
+		if g := n.gateway.Load(); g != nil {
+			g.Committer.TurnQueueAway()
+		}
 	default:
 		n.logger.Info("no longer slow")
 	}

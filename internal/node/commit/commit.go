@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/clock"
+	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/chunk"
 	"github.com/lockvault/lockvault/internal/log/rsm"
@@ -64,6 +65,7 @@ type Committer struct {
 	waits              waits
 	uploads            *queue // of stored candidates
 	cutOffWatch        cutOffWatch
+	demotions          pace.Broadcast
 }
 
 // New registers the calls that a commit makes to other nodes.

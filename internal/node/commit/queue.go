@@ -56,16 +56,15 @@ func newQueue(c *Committer, commit func(context.Context, []*member, func())) *qu
 
 // join returns once the member's group is through. After an error the group may still be using the member.
 func (q *queue) join(ctx context.Context, m *member, weight int) error {
-	w := waiter{m, make(chan struct{}), time.Now(), func() bool { return ctx.Err() != nil && !WasCutOff(ctx) }}
+	seat := new(seat)
+	w := waiter{m, make(chan struct{}), time.Now(), func() bool { return !seat.take() || ctx.Err() != nil && !WasCutOff(ctx) }}
 	q.arrivals.add(m.Source, w.joined)
 	if err := q.batches.Add(w, weight).Refusal(); err != nil {
 		q.arrivals.leave(1)
 		return err
 	}
-	select {
-	case <-w.done:
-		return nil
-	case <-ctx.Done():
+	if ended, err := q.committer.awaitGroup(ctx, seat, w.done); ended {
+		return err
 	}
 	if WasCutOff(ctx) { // the group stops too, and knows whether it got as far as its commit
 		select {
