@@ -56,7 +56,11 @@ func (d direct) Call(ctx context.Context, method wire.Spec, request, reply wire.
 	}
 	c := d.cluster
 	to := c.pool.At(node.Address, node.NodeID())
-	err := to.Call(ctx, method, request, reply)
+	var way wire.Caller = to
+	if method.Is(wire.Upload) {
+		way = c.leavingIfDemoted(node)
+	}
+	err := way.Call(ctx, method, request, reply)
 	switch kind := vault.KindOf(err); {
 	case err == nil || ctx.Err() != nil:
 		return err
@@ -64,7 +68,7 @@ func (d direct) Call(ctx context.Context, method wire.Spec, request, reply wire.
 		return d.gateway.Call(ctx, method, request, reply)
 	case kind == vault.Busy || kind == vault.Full: // to send the bytes again at once would only add to the load
 		return err
-	case !to.Down() || c.health.Has(node.NodeID(), site.Failed): // it is not one node's trouble
+	case !to.Down() && !to.Slow() || c.health.Has(node.NodeID(), site.Failed): // it is not one node's trouble
 		d.avoidCell()
 	}
 	c.noteFailure(node)

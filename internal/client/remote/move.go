@@ -19,6 +19,8 @@ import (
 // A call that outlasts the promise asks again. It moves to another node once that promises under half of the wait
 // so far, and has lately finished a commit. The first try is cancelled, so that its node drops it and the two do not both
 // store its chunks. Calls are idempotent, so they make one backup at most. When all nodes are slow, no call moves.
+//
+// A late call at any node also leaves once that node says that it is demoted. One that ends in time is let finish.
 
 const (
 	// A call is late once it has outlasted the promise by leastWait, or all of the backup's calls together twice the promise.
@@ -31,8 +33,10 @@ const (
 	longestMove = 4 * time.Second
 	// choiceLife is how long a promise, and the choice of a node by it, hold.
 	choiceLife = 10 * time.Second
-	// A request of over mostSmallBytes may be late for the client's own link, so it moves only if its node says that it should.
+	// A request of over mostSmallBytes may be late for the client's own link, so another node's promise does not move it.
 	mostSmallBytes = 128 << 10
+	// From longStall on, each pause between two questions doubles the wait.
+	longStall = 2 * time.Second
 	// A commit proves a node's pace if it began at most proofLead before the late call, which may be the night's last.
 	proofLead = 2 * time.Second
 )
@@ -81,10 +85,10 @@ func (r Route) chosenFirst(nodes []*site.Node) {
 	}
 }
 
-// errMoved ends a try at an entry node that is far behind.
-var errMoved = errors.New("another node is far quicker")
+// errMoved ends a try at a node that is far behind.
+var errMoved = errors.New("it is far slower than the others")
 
-// mover is the way to an entry node that leaves it if it falls far behind.
+// mover is the way to a node that leaves it if it falls far behind.
 type mover struct {
 	route            Route
 	node             *site.Node
@@ -93,12 +97,20 @@ type mover struct {
 
 // moving returns the way to a node that took so long to connect to.
 func (r Route) moving(node *site.Node, connecting time.Duration) wire.Caller {
+	if !r.isAtEntry() {
+		return r.cluster.leavingIfDemoted(node)
+	}
 	promise := r.cluster.chosen().wait
 	late := promise + leastWait
 	if r.waited != nil {
 		late = min(late, max(promise+late-time.Duration(r.waited.Load()), leastAnswerWait))
 	}
 	return mover{r, node, max(late, lateHandshakes*connecting), connecting}
+}
+
+// leavingIfDemoted returns the way to a node that has promised nothing, such as one that takes a large backup's data.
+func (c *Cluster) leavingIfDemoted(node *site.Node) wire.Caller {
+	return mover{route: Route{cluster: c}, node: node, late: leastWait}
 }
 
 func (m mover) at(node *site.Node) wire.Caller {
@@ -111,15 +123,16 @@ func (m mover) Call(ctx context.Context, method wire.Spec, request, reply wire.M
 	ctx, leave := context.WithCancelCause(ctx)
 	defer leave(nil)
 	timer := time.AfterFunc(m.late, func() {
-		if promise := m.awaitQuicker(ctx, began, small); promise != nil {
-			m.route.cluster.choose(promise)
+		if m.awaitBetter(ctx, began, small) {
 			leave(errMoved)
 		}
 	})
 	defer timer.Stop()
 	err := m.at(m.node).Call(ctx, method, request, reply)
-	if m.route.waited != nil {
-		m.route.waited.Add(int64(time.Since(began)))
+	if waited := m.route.waited; waited != nil && err == nil {
+		waited.Add(int64(min(time.Since(began), m.late))) // beyond that it has asked already
+	} else if waited != nil { // the next node is not to blame
+		waited.Store(0)
 	}
 	if vault.Transient(err) && errors.Is(context.Cause(ctx), errMoved) {
 		return vault.Errorf(vault.KindOf(err), "left %s: %w", m.node.Name, errMoved)
@@ -127,36 +140,69 @@ func (m mover) Call(ctx context.Context, method wire.Spec, request, reply wire.M
 	return err
 }
 
-// awaitQuicker returns the promise of a node that is worth moving to, or nil once ctx has ended. It asks ever more seldom.
-func (m mover) awaitQuicker(ctx context.Context, began time.Time, small bool) *api.Promise {
-	c, others := m.route.cluster, m.otherEntries()
-	for turn := 0; ; {
+// awaitBetter reports true once the call should leave, and false if ctx ends first. It asks ever more seldom.
+func (m mover) awaitBetter(ctx context.Context, began time.Time, small bool) bool {
+	for others := m.otherEntries(); ; {
 		told, err := m.ask(ctx, m.node, began)
 		if err != nil && !vault.Transient(err) { // it is of an earlier release
-			return nil
+			return false
 		}
-		promise := told.GetQuicker()
-		if small && promise == nil && (err != nil || told.OutOfTouch) {
-			for tried := 0; tried < len(others) && promise == nil && ctx.Err() == nil; tried, turn = tried+1, turn+1 {
-				asked := time.Now()
-				if told, _ = m.ask(ctx, others[turn%len(others)], began); told.GetOwn() != nil {
-					promise = told.Own
-					promise.Wait += int64(time.Since(asked))
+		if wire.Slow(m.at(m.node)) {
+			return true
+		}
+		if m.route.isAtEntry() {
+			promise := told.GetQuicker()
+			if promise == nil && (err != nil || told.OutOfTouch) {
+				other := m.askInTurn(ctx, others, began)
+				if slices.Contains(other.GetDemoted(), m.node.Id) { // its own word of that may never get through
+					return true
+				} else if small {
+					promise = other.GetOwn()
 				}
 			}
-		}
-		waited := time.Since(began)
-		proven := promise.GetProofAge() > 0 && time.Duration(promise.ProofAge) < waited+proofLead
-		if proven && promise.IsFarUnder(waited) && time.Duration(promise.Wait) < longestMove {
-			node := c.Map().Node(vault.NodeID(promise.Node))
-			if node != nil && node.Site == m.node.Site && node.Cell == m.node.Cell && !c.outOfReach(node.NodeID()) {
-				return promise
+			if m.isWorthMoving(promise, time.Since(began)) {
+				m.route.cluster.choose(promise)
+				return true
 			}
 		}
-		if !pace.Sleep(ctx, max(waited, leastWait)/4) {
-			return nil
+		if !pace.Sleep(ctx, pauseAfter(time.Since(began), told)) {
+			return false
 		}
 	}
+}
+
+// pauseAfter returns the time until the next question. They come often only while a move could keep the stall short.
+func pauseAfter(waited time.Duration, told *api.Promises) time.Duration {
+	if wait := time.Duration(told.GetOwn().GetWait()); wait >= longStall/2 && told.Quicker == nil && !told.Unsure && !told.OutOfTouch {
+		return max(wait, waited) // it has compared itself, so all are slow
+	}
+	return max(leastWait/4, time.Duration(float64(waited)*min(float64(waited)/float64(longStall), 1)))
+}
+
+// askInTurn returns the answer of the first node that does not refuse, or nil. Each that it asks goes to the back.
+func (m mover) askInTurn(ctx context.Context, nodes []*site.Node, began time.Time) *api.Promises {
+	for range nodes {
+		node, asked := nodes[0], time.Now()
+		nodes[copy(nodes, nodes[1:])] = node
+		told, err := m.ask(ctx, node, began)
+		if told.GetOwn() != nil {
+			told.Own.Wait += int64(time.Since(asked))
+			return told
+		} else if errors.Is(err, context.DeadlineExceeded) { // in a flood, more handshakes would not help
+			break
+		}
+	}
+	return nil
+}
+
+func (m mover) isWorthMoving(to *api.Promise, waited time.Duration) bool {
+	proven := to.GetProofAge() > 0 && time.Duration(to.ProofAge) < waited+proofLead
+	if !proven || !to.IsFarUnder(waited) || time.Duration(to.Wait) >= longestMove {
+		return false
+	}
+	c := m.route.cluster
+	node := c.Map().Node(vault.NodeID(to.Node))
+	return node != nil && node.Site == m.node.Site && node.Cell == m.node.Cell && !c.outOfReach(node.NodeID())
 }
 
 func (m mover) ask(ctx context.Context, node *site.Node, began time.Time) (*api.Promises, error) {

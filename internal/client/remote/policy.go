@@ -28,7 +28,7 @@ type RetryPolicy struct {
 	// WhileOffline applies if no node of either site takes or refuses a connection, as while a laptop changes networks.
 	// Patience starts again once one does. It is for work that has something to lose.
 	WhileOffline time.Duration
-	// Moves lets a call that an entry node is far behind with move to another. It is for steps that are quick by nature.
+	// Moves lets a call that its node is far behind with move to another. It is for steps of a backup that cost little to repeat.
 	Moves bool
 	// NoEffect marks calls that change nothing that a user can see. They never fail as Unknown.
 	NoEffect bool

@@ -49,7 +49,15 @@ type word struct {
 func (c *Cellmates) Promises(waited time.Duration) *api.Promises {
 	reply := c.Own()
 	wait := time.Duration(reply.Own.Wait)
-	if wait < worthComparing || c.Peers.Map().Level() < vault.LineLevel {
+	if c.Peers.Map().Level() < vault.LineLevel {
+		return reply
+	}
+	for _, member := range api.EntriesAmong(c.Peers.Members()) {
+		if waited > 0 && wire.Slow(c.Peers.Node(member.NodeID())) {
+			reply.Demoted = append(reply.Demoted, member.Id)
+		}
+	}
+	if wait < worthComparing {
 		return reply
 	}
 	c.mu.Lock()

@@ -154,7 +154,9 @@ type Promises struct {
 	// The node cannot tell if there is one, since no cellmate answers it.
 	OutOfTouch bool `protobuf:"varint,3,opt,name=out_of_touch,json=outOfTouch,proto3" json:"out_of_touch,omitempty"`
 	// It has cellmates to compare with, and knows the pace of none.
-	Unsure        bool `protobuf:"varint,4,opt,name=unsure,proto3" json:"unsure,omitempty"`
+	Unsure bool `protobuf:"varint,4,opt,name=unsure,proto3" json:"unsure,omitempty"`
+	// The cell's entry nodes that are demoted. Only a client that has waited is told.
+	Demoted       []uint32 `protobuf:"varint,5,rep,packed,name=demoted,proto3" json:"demoted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -217,6 +219,13 @@ func (x *Promises) GetUnsure() bool {
 	return false
 }
 
+func (x *Promises) GetDemoted() []uint32 {
+	if x != nil {
+		return x.Demoted
+	}
+	return nil
+}
+
 var File_internal_protocol_api_promise_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_promise_proto_rawDesc = "" +
@@ -230,13 +239,14 @@ const file_internal_protocol_api_promise_proto_rawDesc = "" +
 	"\n" +
 	"proof_took\x18\x05 \x01(\x03R\tproofTook\"(\n" +
 	"\x0ePromiseRequest\x12\x16\n" +
-	"\x06waited\x18\x01 \x01(\x03R\x06waited\"\xa0\x01\n" +
+	"\x06waited\x18\x01 \x01(\x03R\x06waited\"\xba\x01\n" +
 	"\bPromises\x12(\n" +
 	"\x03own\x18\x01 \x01(\v2\x16.lockvault.api.PromiseR\x03own\x120\n" +
 	"\aquicker\x18\x02 \x01(\v2\x16.lockvault.api.PromiseR\aquicker\x12 \n" +
 	"\fout_of_touch\x18\x03 \x01(\bR\n" +
 	"outOfTouch\x12\x16\n" +
-	"\x06unsure\x18\x04 \x01(\bR\x06unsureB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
+	"\x06unsure\x18\x04 \x01(\bR\x06unsure\x12\x18\n" +
+	"\ademoted\x18\x05 \x03(\rR\ademotedB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
 
 var (
 	file_internal_protocol_api_promise_proto_rawDescOnce sync.Once

@@ -96,3 +96,27 @@ func TestWhenAllNodesAreSlowAndMostAreIdleNoSaveIsMadeTwice(t *testing.T) {
 		require.EqualValues(t, backups, members.Load())
 	})
 }
+
+// The first node to be given data sends nothing of it on, and then falls ill in a way that its cell can see.
+func TestALargeBackupLeavesANodeThatIsDemotedWhileItHoldsItsData(t *testing.T) {
+	t.Parallel()
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		var ill atomic.Pointer[nodetest.Machine]
+		s.Steer(func(h *nodetest.HeldCall) error {
+			if h.Method == "packs.store" && h.Request.SizeVT() > 1<<20 {
+				if ill.CompareAndSwap(nil, h.From); h.From == ill.Load() {
+					h.From.Process.Ailing.Store(ailments["slow disk"])
+					time.Sleep(12 * time.Second)
+				}
+			}
+			return h.Send()
+		})
+		load, began := startLoad(s.Cluster, 1), time.Now()
+		_, err := s.Client("east").Backup(t.Context(), nodetest.Noise(1, 12<<20), client.BackupOptions{Source: "large"})
+		require.NoError(t, err)
+		assert.LessOrEqual(t, time.Since(began), nodetest.LongestStall)
+		ill.Load().Process.Ailing.Store(nil)
+		load.finish()
+		time.Sleep(time.Minute)
+	})
+}
