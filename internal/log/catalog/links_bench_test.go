@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs" //nolint:depguard // the benchmark needs the real store, in memory
 	"github.com/stretchr/testify/require"
@@ -97,4 +98,62 @@ func (w *world) applyToStores(b *testing.B) (logged int) {
 		require.NoError(b, store.Close())
 	}
 	return logged
+}
+
+// BenchmarkBytesOfAnAgedMachine commits 150 nights of a machine that has 1.7 million chunks, 77 to a pack. Each night 13% are new,
+// in runs of 8, and fall on all of it or on a fifth. It reports what the catalog gains on each of the last 64, beside the whole refset.
+func BenchmarkBytesOfAnAgedMachine(b *testing.B) {
+	const chunks, perPack, run, nights, counted = 1_700_000, 77, 8, 150, 64
+	for _, reach := range []int{chunks, chunks / 5} {
+		b.Run(fmt.Sprint("changing=", reach), func(b *testing.B) {
+			for b.Loop() {
+				w, rng, refs, made := newWorld(b), rand.New(rand.NewPCG(1, 2)), make([]vault.Ref, chunks), 0
+				var pack vault.PackID
+				renew := func(some []vault.Ref) {
+					for i := range some {
+						if made%perPack == 0 {
+							pack = vault.NewPackID(vault.CellID(rng.IntN(425)), int64(1e12+made), rng.Uint64())
+						}
+						some[i], made = vault.Ref{Pack: pack, Slot: uint16(made % perPack)}, made+1
+					}
+				}
+				renew(refs)
+				before, whole := 0, 0
+				for night := range nights {
+					if night == nights-counted {
+						before, whole = w.storedBytes(west), 0
+					}
+					parts := refset.Of(refs...).EncodeParts(PartBytes)
+					w.commitDiffered(parts)
+					w.date, whole = w.date+(24*time.Hour).Milliseconds(), whole+sizeOf(parts)
+					for at := 0; at < reach; at += run {
+						if rng.Float64() < 0.13*chunks/float64(reach) {
+							renew(refs[at:][:run])
+						}
+					}
+				}
+				b.ReportMetric(float64(w.storedBytes(west)-before)/counted, "stored-bytes/backup")
+				b.ReportMetric(float64(whole)/counted, "whole-bytes/backup")
+			}
+		})
+	}
+}
+
+func (w *world) commitDiffered(parts [][]byte) {
+	u := w.begin(east, &Upload{Source: "s0"})
+	ahead, refs := StagedOrDiffered(Pinned(w.at(east), u.ID()), u.ID(), 1, parts)
+	commit := w.commitCommands(u, 1, nil)[0]
+	commit.GetCommit().Refs, commit.GetCommit().Backup.FiledByDate = refs, true
+	w.do(east, append(ahead, commit)...)
+	if short := ToDecidePatched(w.at(east), u.ID()); short != nil {
+		w.do(west, short...)
+	}
+	w.carry(u.ID())
+}
+
+func (w *world) storedBytes(s vault.Site) (size int) {
+	for k, value := range w.at(s).Scan(nil, nil) {
+		size += len(k) + len(value)
+	}
+	return size
 }
