@@ -94,7 +94,8 @@ func (m *machine) itemOf(b *Backup) tallyItem {
 	if b == nil {
 		return tallyItem{}
 	}
-	item := tallyItem{exists: true, standing: standingOf(b, false), damaged: b.Damaged, unidentified: b.awaitsIdentity()}
+	item := tallyItem{exists: true, standing: standingOf(b, false), damaged: b.Damaged}
+	item.unidentified = b.Gone == nil && b.awaitsIdentity()
 	if kept := b.kept(); kept != nil {
 		item.kept = true
 		if int(m.at.Site) < len(kept.Wraps) {

@@ -68,6 +68,7 @@ func TestAnAbridgedListingIsTheSameInPagesOfAnySize(t *testing.T) {
 func TestAnAbridgedListingReadsNoRecordAgainUntilOneChangesOrALockNearsItsEnd(t *testing.T) {
 	simulate(t, func(r *rig) {
 		r.sum()
+		require.Zero(r, r.send(east, catalog.Action_ERASE, newRequest(r.backup(east, laptop()), 0)), "it leaves a tombstone")
 		var all []vault.BackupID
 		for _, lock := range []time.Duration{site.Year, time.Second, 90 * time.Minute, site.Year, site.Year, site.Year} {
 			all = append(all, r.backup(east, &api.BeginRequest{Source: "s", Lock: span(lock)}))
