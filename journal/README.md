@@ -112,7 +112,8 @@ the design moves on, so it may describe code that has gone. The last column says
 | [The index's hubs](index-hubs.md) | One node at each site settles races from memory and feeds the owners in batches. A hit loads its pack's table. | |
 | [A replica's state](replica-state.md) | Hashed layers in memory over Pebble. | Its reading at start, by [one store](one-store.md) |
 | [The routine check](routine-check.md) | Bounded batches from a cursor in the log: the new backups, and a share of the sources each day. | |
-| [Sums, and the cost of a new disk](sums.md) | The state machines keep digests of ranges and counts of keys. A new disk costs a third, and missed a fifth. The report has no checkpoint. | |
+| [Sums, and the cost of a new disk](sums.md) | The state machines keep digests of ranges and counts of keys. A new disk costs a quarter of what it did, and missed a fifth. | |
+| [A report that skips old backups](abridged-report.md) | Nodes list a few of each job's old backups and count the rest, from summaries that are checked against the sums. | |
 | [Refills of the index](index-refills.md) | A few late records made whole sites publish their packs again. They are now sent again first. | |
 | [The index's upkeep](index-journal.md) | Kept digests, a journal and a paced cursor replace the scans. A refill begins with critical backups. Reclaiming costs half, and misses its aim. | |
 | [One store](one-store.md) | The cell's layers hold the index too, and a large store is checked after it opens. | |
@@ -142,7 +143,8 @@ the design moves on, so it may describe code that has gone. The last column says
 | [Jobs](jobs.md) | Agents call at a pace that the nodes set, and their word is kept only in memory. | Its `job run`, by [requests for a run](requests-for-a-run.md); the parent of a second job, by [lines](lines.md#the-parent) |
 | [The full stand-in](full-stand-in.md) | On 128 hosts, one index hub and then one starved host set the pace. | |
 | [Where the time goes](where-the-time-goes.md) | At full size the hosts are two fifths idle, and every step is slow. Demotion flaps there. | |
-| [Refsets as differences](refsets-as-differences.md) | In a model, chains of up to 15 differences take 0.17 to 0.23 of the bytes. | |
+| [Refsets as differences](refsets-as-differences.md) | Chains of up to 15 differences take 0.17 to 0.23 of the bytes. Earlier refsets are refiled in the background. | |
+| [Saved marks](saved-marks.md) | Voters keep each generation's union in files, and the log has their checksums. | |
 | [Separate machines](separate-machines.md) | Leaders are spread over hosts. Calls grew with the square of the cells. | Its fronts and lingering, by [catalog cells](catalog-cells.md) |
 | [Catalog cells](catalog-cells.md) | One mode at every size, and few cells take the backups. | Its figures for one machine, by [quiet cells](quiet-cells.md) |
 | [Quiet cells](quiet-cells.md) | Cells that only hold packs give way to the night. A thousand nodes cost 1.6 times the CPU of 16, and still miss their aim. | |

@@ -60,10 +60,37 @@ have shorter chains, and those of over about 7 MiB miss the third.
 period of retention in use: of seven years, one in 28. Of 150 nights it is still up to 91. A union for each source was rejected, since in a steady
 state every source loses a backup every night. Shorter generations each repeat the machines' whole sets, in marks that every cycle sends.
 
+## What it gains
+
+`BenchmarkBytesOfAnAgedMachine` commits the model's 150 nights to the real catalog at both sites, a day apart, and counts all that the twin's state gains over the last 64.
+
+| Changes | Whole refset | Stored for a backup | Share |
+| --- | --- | --- | --- |
+| Spread | 1,306 KB | 222 KB | 0.17 |
+| Hot | 529 KB | 122 KB | 0.23 |
+
+The aim of a third is met for a machine whose nightly backups are all kept. A backup whose neighbours have been thinned out is whole, as before.
+
+## Tests
+
+No backup of the simulation or of the recorded check has a refset of 3 KiB. `dev up --eager-upkeep` lifts the limits on size, and both use it, the simulation in three seeds of four.
+A linker flag was rejected, since the recorded check would then judge another program than the one that ships. The recorded check passed with it for 120 s, with seed 6401: 7 faults and 5,014 requests.
+
+## Refsets that are whole already
+
+Those of 0.7.0, and those that a site copies from its twin, are refiled in the background, a source at a time.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| Who makes the difference | The leader. Replicas compare its checksum with that of the refset which it replaces. | Each replica. `Differ` could then never change its output between releases. |
+| What is left to do | A queue of sources in the catalog. An adoption puts its source back. | One cursor. A single adoption would start the whole cell again. |
+| The backup's place | It keeps its log index, by which parked backups and the daily check tell its age. Both generations then count as having lost a member. | A new index. |
+| Circles | Only a whole refset on which nothing builds is refiled. | Comparing depths, which are only upper bounds. |
+
 ## What is left
 
-- A new leader still marks everything, though it reads a sixth to a tenth as many packs. The next step is to save each generation's runs with its `LastLoss`,
-  the index that they reach and the log's identity, and to have followers copy them from the leader.
-- Refsets that were stored whole stay so, and their unlocked backups stay in one generation. A site that is refilled from its twin also gets them whole.
+- A site that is refilled gets its refsets whole, and needs room for those that refiling has yet to reach. Sending them as differences would spare the link too.
+- A difference of over 896 KiB does not fit one command, so refiling leaves its refset whole.
 - A lock that moves a backup to another generation makes it and its direct links whole.
 - Removal has one more scan, and writes a whole refset for each direct link. That was not measured.
+- [Saved marks](saved-marks.md) spare a new leader the reading of all this.

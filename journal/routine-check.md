@@ -38,10 +38,23 @@ That build also ran [the recorded check](../docs/recorded-check.md) for 120 s, w
 [S16](bugs/S16-chunks-stored-twice.md). A second run, with seed 6102, killed leaders and emptied two disks at a time: 8 faults, 4,541 requests and no violation.
 The simulation runs the daily check through its storms in odd seeds. Twenty further seeds of it passed.
 
+### Many packs
+
+That store has only 302 packs. `BenchmarkMemoryOfACheck` runs the batches and the reading of trees on backups with one chunk in each pack, and reports the most live memory beside the store. One run each.
+
+| Backups | Packs in each | MiB at first | MiB with one set held at a time |
+| --- | --- | --- | --- |
+| 5 | 60,000 | 78 | 37 |
+| 80 | 60,000 | 87 | Not run |
+| 1 | 1,000,000 | 419 | 220 |
+| 1 | 2,000,000 | 797 | 398 |
+
+So sixteen times the store adds a tenth. The batch's refs, the backup's and its tree's were all held at once, and now only the last are. The figures leave out garbage, of which a busy node keeps up to 512 MiB,
+and the directory's side of the lookups. A try on real nodes showed nothing: its small packs were merged, and no node's CPU showed that the check had run.
+
 ## What bounds it
 
-- One backup's refset is held whole, as at its commit. One that reaches over a million packs passes 500 MB.
-- The 500 MB is arithmetic from the limits in `batch.go`. The store that was measured has 302 packs, so it shows the cost of many backups, and not of many packs.
+- One backup's refs are held whole, as at its commit. One that reaches over two million packs comes near 500 MB. Taking its packs a range at a time would mean reading its tree once for each range.
 - A source is never split between days, so a bucket of millions of objects makes one long day.
 - Each new backup's tree is read whole, and all its packs are looked up, though it shares most with its parent.
 - Damage to the tree or the key of an old backup that no scrub can see now waits up to 32 days, where it waited one. The manual says so.

@@ -52,8 +52,28 @@ The changes in each row were not measured apart. Both builds were then run in tu
 
 The start also gains from the index's journal. It was slower in the small store, which was not looked into.
 
-**The aim for a new disk was a fifth of 0.7.0's cost with a million backups, and at 100,000 it is a third.** A million was not run. Five times the backups cost 0.7.0 nine times as much, and this code six times, so the ratio falls as the store grows.
-What bounds it is R14: repair never copies a shard. So three keys in four get a new secret, which takes two revisions on every replica, six shards stored and five destroyed.
+That was a third of 0.7.0's cost, where the aim was a fifth. A later profile, on a noisier day, had 61 s for the same step. These changes followed:
+
+| Change | What it did |
+| --- | --- |
+| 2,048 keys take each step together, in place of a goroutine for each. Neighbouring records are read in one scan, and neighbouring slots wiped in one write | 61 s became 40. Writing to sockets fell from over 2.6 s to 1.3, and `status`, which looked up 16,384 records each second, from over 3.6 s to 1.9 |
+| A revision changes its three fields in the encoded record, and decodes no other | No gain: walking the fields cost what decoding them had. It is kept as [a patch](trials/splice-revisions.patch) |
+| A quicker walk over short fields, no decoding of earlier wraps, and no hashing of a summary that stays the same | Not measured apart |
+
+| CPU seconds to replace a disk, with the builds in turn | 100,000 backups, on three cores | A million, on 32 |
+| --- | --- | --- |
+| 0.7.0 | 96 | Over 1,490 on four cores of another machine, where it was stopped |
+| Before these changes | 45 | |
+| With the first | | 331 |
+| With all | 24 and 26 | Not run |
+
+**So it costs a quarter of 0.7.0's at 100,000 backups. With a million, 331 s misses the aim of 300,** though that run lacked the last change, and 0.7.0's own figure is only a lower bound.
+
+What bounds it is R14: repair never copies a shard. So three keys in four get a new secret, which takes two revisions on each of eight replicas, six shards stored and five destroyed. Applying is a third of what is left.
+Two ways past that were only reasoned:
+
+- **Working out the lost shard** from four others needs no command, and perhaps a twentieth of the CPU. But the disk that was taken out has that shard too, and no erasure reaches it. After four replacements the discarded disks would hold a whole secret.
+- **Opening the secrets of a whole step by one prefix,** as a group does, saves one revision of the two, or about a seventh. It needs a new way to close the secrets of a repairer that has died.
 
 Runs of 8,192 neighbouring keys are taken in random order. In one order, two new disks would keep meeting at the same keys, and spoil each other's revisions.
 
@@ -76,9 +96,7 @@ Four batches run side by side, which accounts for most of the rest. Disks whose 
 
 `audit verify --since` already had a checkpoint, which the auditor keeps. `--only-new` starts there, at the client and on each node, and checks all entries if any copy does not go on from it.
 
-**The report has no checkpoint, and still reads every listing.** Its verdicts fold over each source's backups in order, and retention removes an old backup of nearly every source each day. So a saved fold would be out of date
-for all of them by the next morning, however it was checked. A cache of listings would keep erased sources' names on the operator's machine. What would work is for the catalog to keep each line's last backups and the counts of locks, and for the report to ask for those and the last month.
-Meanwhile the nodes decode only the lock when asked how long one has left.
+The report [skips old backups](abridged-report.md), by the same digests.
 
 ## What still reads everything
 
