@@ -63,3 +63,72 @@ in memory (`BenchmarkCompareTombstones`, shared machine). The [sizing page](../d
 | A note's nonce | It is 11 bytes beside an entry of 133. |
 
 Tombstones are a sixth of the total, so pruning them would risk promise 3 to save 41 MB a node at 75 cells.
+
+## The exact rules for locks and erasure
+
+[The manual](../docs/locks.md) has what a user acts on. These are the fine cases, as of 0.8.0.
+
+### Holding a whole source
+
+This holds all of the source's backups, future ones included. The source's name may end in `*`, and must match a backup. A cluster takes 256 such holds.
+
+`hold --source` and `release --source` exit 0 once every cell has the change. After exit 6, repeat the command until it succeeds, or says that the hold stands already or that there is none. An exit 5 meanwhile does not undo the first try.
+While a cell cannot be listed, the hold is placed without checking the name, with exit 6.
+
+### What each exit means
+
+The death of a node during a request costs a few seconds, and gives no error.
+
+After exit 6, wait for the link to mend, and look in `list`. The change is completed if the other site had accepted it, and is otherwise cancelled. A redaction may be completed anyway if that site has restarted. A delayed request can act for 3 minutes at most.
+
+Until then, a backup that was being erased is listed as `unconfirmed`, and the site where it began still restores it. If the other site has logged the erasure, `latest` still names the backup there, but a restore exits 5, and `find` and `list --label` pass it over.
+
+### When a lock ends
+
+A lock has a date and a countdown, and ends only when both have run out at both sites. So does a retention.
+
+- **The date** is shown as `locked_until`. It has passed once most of the cell's voting nodes are `max-skew` beyond it by their own clocks.
+- **The countdown** counts the time that the cell has been up. No change of the clocks hurries it. A refusal says how much is left.
+
+| Fault | Effect |
+| --- | --- |
+| Clocks run fast or jump ahead, even all of them. | No lock ends early. |
+| Most clocks of a site are slow. | Locks end that much later. |
+| A site is down. | Every lock ends later by the downtime. |
+| A cell's leader changes. | Locks end up to 30 seconds later. |
+| The client's clock is wrong. | None, since the servers date a lock. |
+
+**Set a new cluster's clocks before its first start,** since it believes them however wrong they are. Later, a cell ignores a jump of over a year for seven days, so that adds nothing to a lock.
+A smaller jump ahead at both sites lengthens the locks that are taken during it. A cluster that was off for over a year dates its first week's backups too early, but their countdowns are whole.
+The journal has [the rules for dates](countdowns.md#the-rules-for-dates).
+
+### The last guard
+
+A backup might be removed without knowledge of a lock or a hold, as when both sites go back to older images. A site that gets its own disks again then **holds the backup back**: it keeps and repairs the key and the data, serves none of it, and signs no receipt.
+The audit trail records `held-back`, and `status` names the backup until a compliance officer [reinstates it](../docs/runbook.md#a-backup-is-held-back). A site does this if its own record has any of these:
+
+- A lock that is later than the one that the removal knew of, and has not ended. For an expiry, a `--keep` that a repeat of `--once` extended counts too.
+- A hold on the backup whose release the removal does not name. A removal names the last 256 releases.
+- A hold on its source that stood before the site began to catch up, and still stands.
+
+### Erasure
+
+`erase` asks first unless given `--yes`. It exits 0 once all of this is true:
+
+1. Both sites have logged the erasure.
+2. Each has destroyed every shard of the backup's key that it can reach, and all but at most two of each cell's nodes have answered.
+3. Every running restore of the backup has been cut off.
+
+That takes a few round trips. A paused restore, or a leader that was just elected, adds up to 5 seconds, which erasures that run together can share. A running backup that builds on the erased one goes on, and keeps the files that it found unchanged.
+
+With three nodes of the backup's cell down, `erase` exits 6, since any of them may hold a shard. The erasure is completed once one is back or has been removed. Until then, `erase latest` and `redact latest` exit 5 for that source, so repeat it by ID.
+
+An erasure, a redaction or an expiry also needs cell 0 of one site. `erase` and `redact` take a shortened ID only if the client reaches both sites, since a parked backup may share it.
+
+### Receipts
+
+| Task | Command |
+| --- | --- |
+| Choose the file | `erase ID --receipt FILE`. If FILE exists or cannot be made, nothing is erased. The default is `$XDG_STATE_HOME/lockvault/receipts/ID.json`. |
+| Get it again, as after exit 6 | `receipt ID > FILE` |
+| Check it offline | `verify-receipt FILE`, with the client's config or with `--ca ca.pem`. That file holds no secret: `jq -r .authorities client.json > ca.pem` |
