@@ -97,7 +97,15 @@ On separate machines some hosts lose half of their time to other tenants, and ea
 - **Decisions, their confirmations and the marks go to the twin's leader.** Another node had to pass each on, hear of its commit and apply it. That takes four of about thirty one-way hops away, and one host out of the path. The groups of all entry nodes also share the twin's marks now.
 - **A busy log's majority is its quickest voters,** by a moving mean of their calls. It used to be those that propose, which on separate machines is all of them, until one took 50 ms.
 
-Neither has been timed by itself, since one machine has no slow wake-ups to save. `lockvault_node_backup_wait_seconds_total` will show them in `commit_decide` and `commit_log`.
+Neither was timed by itself. All the changes of this page were, on 16 nodes with four entry nodes a site, five cores and 128 backups at once. In the second night some nodes were stopped for about half of the time, by signals.
+
+| Backups a second, in turn | Before (cba2faf6) | After (4d83d00d) |
+| --- | --- | --- |
+| No node is stopped | 509, 519, 524, 484, 543, 523 | 697, 590, 650, 571, 697, 610 |
+| Some are | 244, 273, 210, 289, 237, 239 | 216, 257, 236, 248, 234, 237 |
+
+**So they gain nothing where nodes are stopped,** and may lose a little. By reading, a group there waits for the slowest of six holders of its shards and of its keys, at each site, and only one round in twenty may turn to a spare early.
+Placing those by each node's usual time, as the log's majority now is, is the next thing to try.
 
 Letting the home's leader drive the decision would save two more hops, but it would build the twin's commands for the whole cell. That was not built.
 
