@@ -18,25 +18,32 @@ const (
 	treeBytes = 400
 )
 
-// files is a client.FS of the numbered files from first on. Its salt decides their bytes.
-type files struct {
-	salt         uint64
-	first, count int
+// contents decides the bytes of numbered files. Each is a piece of the store, if there is one, and then random bytes.
+type contents struct {
+	salt   uint64
+	store  *Store
+	doomed bool // the pieces are of the streams that are erased
 }
 
-func (f files) content(number int) []byte {
+func (f contents) content(number int) []byte {
 	var seed [32]byte
 	binary.BigEndian.PutUint64(seed[:], f.salt)
 	binary.BigEndian.PutUint64(seed[8:], uint64(number))
-	data := make([]byte, fileBytes)
-	_, _ = rand.NewChaCha8(seed).Read(data) // never fails
-	return data
+	random, data := rand.NewChaCha8(seed), make([]byte, fileBytes)
+	_, _ = random.Read(data) // never fails
+	return append(f.store.piece(rand.New(random), f.doomed), data...)
+}
+
+// files is a client.FS of the numbered files from first on.
+type files struct {
+	contents
+	first, count int
 }
 
 func (f files) ReadDir(string) ([]client.FileInfo, error) {
 	infos := make([]client.FileInfo, f.count)
 	for i := range infos {
-		infos[i] = client.FileInfo{Name: strconv.Itoa(f.first + i), Mode: 0o644, Size: fileBytes}
+		infos[i] = client.FileInfo{Name: strconv.Itoa(f.first + i), Mode: 0o644, Size: int64(len(f.content(f.first + i)))}
 	}
 	return infos, nil
 }
