@@ -96,30 +96,30 @@ func gapOf(row []byte, sole bool) gap {
 // toldAtOnce rows are on their way together, so that each owner can join its share of them.
 const toldAtOnce = 8 * maxRows
 
-// tell sends pairs to their owners at this site, and owes a nudge to those that it misses.
-func (s *Service) tell(ctx context.Context, o op, rows []byte) error {
-	here := s.here()
+// sendAll sends any number of pairs to their owners at this site. It fails only if ctx ends.
+func (s *Service) sendAll(ctx context.Context, o op, rows []byte) (got answers, _ error) {
 	for wave := range slices.Chunk(rows, toldAtOnce*pairBytes) {
 		var journeys []journey
 		for part := range slices.Chunk(wave, maxRows*pairBytes) {
-			journeys = append(journeys, s.start(here, o, part))
+			journeys = append(journeys, s.start(s.here(), o, part))
 		}
-		var got answers
 		for _, j := range journeys {
 			got = append(got, j.wait(ctx)...)
 		}
-		for i, row := range o.each(wave) {
-			if got.status(i) != unreached {
-				continue
-			} else if o == opDrop {
-				s.noteMissed(here, row, s.missedDrop())
-			} else {
-				s.noteMissed(here, row, gapOf(row, true))
-			}
-		}
 	}
 	if err := ctx.Err(); err != nil {
-		return vault.Errorf(vault.Unknown, "update the index: %w", err)
+		return got, vault.Errorf(vault.Unknown, "update the index: %w", err)
 	}
-	return nil
+	return got, nil
+}
+
+// tell adds pairs at this site, and owes a nudge to the owners that it misses.
+func (s *Service) tell(ctx context.Context, o op, rows []byte) error {
+	got, err := s.sendAll(ctx, o, rows)
+	for i, row := range o.each(rows) {
+		if got.status(i) == unreached {
+			s.noteMissed(s.here(), row, gapOf(row, true))
+		}
+	}
+	return err
 }

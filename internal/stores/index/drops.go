@@ -25,8 +25,9 @@ const (
 	mostGathered     = 512 << 10
 	// A request waits while the owner holds mostHeld.
 	mostHeld = 2 * mostGathered
-	// A report waits for up to reportedDrops, so that its count of entries is true after a cleanup.
-	reportedDrops = 64 << 10
+	// The report of a store of up to reportedEntries waits for them, so that its count is true after a cleanup.
+	// In a larger one, whoever polled the status would have them applied in many small batches.
+	reportedEntries = 256 << 10
 	// dropsPerTurn entries are read under the writer's lock at a time, so that other changes pass between them.
 	dropsPerTurn = 1024
 	// With a drop for every denseEntries or fewer, it is cheaper to step over the others than to seek.
@@ -47,6 +48,7 @@ type drops struct {
 
 // drop is apply for rows of opDrop.
 func (s *Service) drop(ctx context.Context, rows []byte) (answers, error) {
+	defer s.noteDropping(gap{})()
 	count := len(rows) / pairBytes
 	if count < leastGathered {
 		return s.apply(opDrop, rows), nil
@@ -145,8 +147,8 @@ func (s *Service) applyDrops() {
 	dense := s.store.entries.Load() <= int64(denseEntries*len(rows)/pairBytes)
 	some := make([]byte, 0, min(len(rows), dropsPerTurn*pairBytes))
 	applySome := func() {
-		if s.makeRoom() != nil || !s.applyAs(opDrop, some, dense).allReached() {
-			s.gaps.open(s.dropsFromNow())
+		if s.makeRoom() != nil || !s.applyAs(opDrop, some, manner{dense: dense}).allReached() {
+			s.loseDrops(s.dropsFromNow())
 		}
 		d.mu.Lock()
 		d.held, some = d.held-len(some)/pairBytes, some[:0]

@@ -21,3 +21,14 @@ func isOp(request wire.Message, o op) bool {
 	rows, _ := request.(*Rows)
 	return op(rows.GetOp()) == o
 }
+
+func (s *Service) EntriesWithStandby() int64 {
+	return s.store.entries.Load() + s.standby.store.entries.Load()
+}
+
+// Compare does now what is otherwise done each day.
+func (s *Service) Compare() {
+	for _, index := range s.withStandby() {
+		index.checkUp(context.Background(), s.clock.Now().Add(-checkupInterval).UnixMilli())
+	}
+}

@@ -18,8 +18,8 @@ const (
 	entryPrefix    = 'e'
 	summaryKey     = "s"
 	summaryBytes   = 25
-	// What follows them is six numbers and a flag, a row for each digest that is not zero, and a checksum.
-	cacheBytes  = 6*8 + 1
+	// What follows them is eight numbers and a flag, a row for each digest that is not zero, and a checksum.
+	cacheBytes  = 8*8 + 1
 	digestBytes = 2 + 8
 )
 
@@ -64,6 +64,8 @@ type marks struct {
 	checked uint64 // the changes before this number have been checked against the directories
 	cursor  uint64 // the patrol's place
 	owed    uint64 // the places from there on that it must pass without waiting for its turns
+	// In Unix milliseconds: when it was last compared with the other copies, and until when its journal may lack drops that it took.
+	compared, lostUntil int64
 }
 
 func (sum *summary) encode(withCache bool) []byte {
@@ -75,7 +77,7 @@ func (sum *summary) encode(withCache bool) []byte {
 		return raw
 	}
 	raw[0] = formatVersion
-	for _, field := range []uint64{sum.journal.first, sum.journal.end, uint64(sum.journal.horizon), sum.checked, sum.cursor, sum.owed} {
+	for _, field := range []uint64{sum.journal.first, sum.journal.end, uint64(sum.journal.horizon), sum.checked, sum.cursor, sum.owed, uint64(sum.compared), uint64(sum.lostUntil)} {
 		raw = binary.BigEndian.AppendUint64(raw, field)
 	}
 	if raw = append(raw, 0); sum.summed {
@@ -102,7 +104,7 @@ func parseSummary(raw []byte) *summary {
 	if len(body) < summaryBytes+cacheBytes || len(rows)%digestBytes != 0 || crc32.Checksum(body, castagnoli) != binary.BigEndian.Uint32(raw[len(body):]) {
 		return sum
 	}
-	journal, at := extent{field(3), field(4), int64(field(5))}, marks{field(6), field(7), field(8)}
+	journal, at := extent{field(3), field(4), int64(field(5))}, marks{field(6), field(7), field(8), int64(field(9)), int64(field(10))}
 	if journal.first > journal.end || at.checked > journal.end || at.cursor >= round || at.owed > round {
 		return sum
 	}

@@ -23,13 +23,14 @@ type gap struct {
 	sole  bool  // the other site's copy may lack them too
 	kept  bool  // the node was only stopped in good order, and has all that it ever took
 	drops int64 // unless it is zero, drops are known to have been missed from then on
+	both  bool  // this site's other copy has missed some of those too
 }
 
 var noGap = gap{since: whole, kept: true}
 
 func (g gap) join(o gap) gap {
 	drops := min(cmp.Or(g.drops, o.drops), cmp.Or(o.drops, g.drops))
-	return gap{min(g.since, o.since), g.sole || o.sole, g.kept && o.kept, drops}
+	return gap{min(g.since, o.since), g.sole || o.sole, g.kept && o.kept, drops, g.both || o.both}
 }
 
 // anySince returns when the first change may have been missed, be it an entry or a drop.
@@ -92,8 +93,12 @@ func (g *gaps) wholeUntil() int64 { return g.all().since }
 type missedWrites struct {
 	wake pace.Bell
 
-	mu     sync.Mutex
-	untold map[missedBy]missedWrite
+	mu              sync.Mutex
+	untold, telling map[missedBy]missedWrite
+
+	saving  pace.Lock
+	saved   []byte // the rows of the file
+	failing bool
 }
 
 type missedBy struct {
@@ -102,7 +107,7 @@ type missedBy struct {
 }
 
 type missedWrite struct {
-	id vault.ChunkID // one that the owner has, to find it by
+	id vault.ChunkID // the start of one that the owner has, to find it by
 	gap
 }
 
@@ -112,20 +117,45 @@ func (s *Service) noteMissed(at vault.Site, row []byte, missed gap) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if old, ok := d.untold[to]; ok {
-		missed = missed.join(old.gap)
+		row, missed = old.id[:], missed.join(old.gap)
 	} else if d.untold == nil {
 		d.untold = map[missedBy]missedWrite{}
 	}
-	d.untold[to] = missedWrite{vault.ChunkID(row), missed}
+	d.untold[to] = missedWrite{vault.ChunkID{row[0], row[1]}, missed}
 	d.wake.Ring()
 }
 
+// take returns what is to be told next. It is owed until told is called.
 func (m *missedWrites) take() map[missedBy]missedWrite {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	untold := m.untold
-	m.untold = nil
-	return untold
+	m.untold, m.telling = nil, m.untold
+	return m.telling
+}
+
+func (m *missedWrites) told() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.telling = nil
+}
+
+// takeNudges opens the gaps that others have seen.
+func (s *Service) takeNudges(rows []byte) answers {
+	out := s.acknowledge(opNudge, rows)
+	for i, row := range opNudge.each(rows) {
+		switch missed := gapIn(row); {
+		case out.status(i) == unreached:
+		case missed.anySince() == whole: // drops were missed, and it does not say when
+			s.oweRound()
+		case missed.drops == 0:
+			s.gaps.open(missed)
+		default:
+			done := s.noteDropping(missed)
+			s.gaps.open(missed)
+			done()
+		}
+	}
+	return out
 }
 
 // reportMissed nudges owners that missed something, until each has heard.
@@ -135,6 +165,8 @@ func (s *Service) reportMissed(ctx context.Context) {
 		for at := range vault.Site(vault.Sites) {
 			s.nudge(ctx, at, untold)
 		}
+		s.missed.told()
+		s.saveUntold()
 	}
 }
 

@@ -670,9 +670,11 @@ type JournalRequest struct {
 	Since int64 `protobuf:"varint,4,opt,name=since,proto3" json:"since,omitempty"`
 	Now   int64 `protobuf:"varint,5,opt,name=now,proto3" json:"now,omitempty"`
 	// The page is up to limit changes, which end before this number. Zero asks for the newest.
-	Before        uint64 `protobuf:"varint,6,opt,name=before,proto3" json:"before,omitempty"`
-	Limit         uint32 `protobuf:"varint,7,opt,name=limit,proto3" json:"limit,omitempty"`
-	DropsOnly     bool   `protobuf:"varint,8,opt,name=drops_only,json=dropsOnly,proto3" json:"drops_only,omitempty"`
+	Before    uint64 `protobuf:"varint,6,opt,name=before,proto3" json:"before,omitempty"`
+	Limit     uint32 `protobuf:"varint,7,opt,name=limit,proto3" json:"limit,omitempty"`
+	DropsOnly bool   `protobuf:"varint,8,opt,name=drops_only,json=dropsOnly,proto3" json:"drops_only,omitempty"`
+	// The asker knows that it has missed some, and has this site's other copy.
+	MissedDrops   bool `protobuf:"varint,3500,opt,name=missed_drops,json=missedDrops,proto3" json:"missed_drops,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -763,6 +765,13 @@ func (x *JournalRequest) GetDropsOnly() bool {
 	return false
 }
 
+func (x *JournalRequest) GetMissedDrops() bool {
+	if x != nil {
+		return x.MissedDrops
+	}
+	return false
+}
+
 type JournalReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A name and a ref each.
@@ -778,7 +787,9 @@ type JournalReply struct {
 	WholeUntil int64 `protobuf:"varint,6,opt,name=whole_until,json=wholeUntil,proto3" json:"whole_until,omitempty"`
 	Kept       bool  `protobuf:"varint,7,opt,name=kept,proto3" json:"kept,omitempty"`
 	// The owner knows of nothing that it has yet to add or drop.
-	Settled       bool `protobuf:"varint,8,opt,name=settled,proto3" json:"settled,omitempty"`
+	Settled bool `protobuf:"varint,8,opt,name=settled,proto3" json:"settled,omitempty"`
+	// It has lost none of the drops that it has acknowledged since the asker's gap began.
+	HasDrops      bool `protobuf:"varint,3500,opt,name=has_drops,json=hasDrops,proto3" json:"has_drops,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -869,6 +880,13 @@ func (x *JournalReply) GetSettled() bool {
 	return false
 }
 
+func (x *JournalReply) GetHasDrops() bool {
+	if x != nil {
+		return x.HasDrops
+	}
+	return false
+}
+
 var File_internal_stores_index_index_proto protoreflect.FileDescriptor
 
 const file_internal_stores_index_index_proto_rawDesc = "" +
@@ -915,7 +933,7 @@ const file_internal_stores_index_index_proto_rawDesc = "" +
 	"\rwinning_slots\x18\x02 \x01(\rR\fwinningSlots\"\x1e\n" +
 	"\n" +
 	"TableReply\x12\x10\n" +
-	"\x03ids\x18\x01 \x01(\fR\x03ids\"\xd5\x01\n" +
+	"\x03ids\x18\x01 \x01(\fR\x03ids\"\xf9\x01\n" +
 	"\x0eJournalRequest\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\rR\x05owner\x12\x1e\n" +
 	"\n" +
@@ -927,7 +945,8 @@ const file_internal_stores_index_index_proto_rawDesc = "" +
 	"\x06before\x18\x06 \x01(\x04R\x06before\x12\x14\n" +
 	"\x05limit\x18\a \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
-	"drops_only\x18\b \x01(\bR\tdropsOnly\"\xd9\x01\n" +
+	"drops_only\x18\b \x01(\bR\tdropsOnly\x12\"\n" +
+	"\fmissed_drops\x18\xac\x1b \x01(\bR\vmissedDrops\"\xf7\x01\n" +
 	"\fJournalReply\x12\x14\n" +
 	"\x05added\x18\x01 \x01(\fR\x05added\x12\x18\n" +
 	"\adropped\x18\x02 \x01(\fR\adropped\x12\x18\n" +
@@ -937,7 +956,8 @@ const file_internal_stores_index_index_proto_rawDesc = "" +
 	"\vwhole_until\x18\x06 \x01(\x03R\n" +
 	"wholeUntil\x12\x12\n" +
 	"\x04kept\x18\a \x01(\bR\x04kept\x12\x18\n" +
-	"\asettled\x18\b \x01(\bR\asettledB6Z4github.com/lockvault/lockvault/internal/stores/indexb\x06proto3"
+	"\asettled\x18\b \x01(\bR\asettled\x12\x1c\n" +
+	"\thas_drops\x18\xac\x1b \x01(\bR\bhasDropsB6Z4github.com/lockvault/lockvault/internal/stores/indexb\x06proto3"
 
 var (
 	file_internal_stores_index_index_proto_rawDescOnce sync.Once

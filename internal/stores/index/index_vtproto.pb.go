@@ -302,6 +302,7 @@ func (m *JournalRequest) CloneVT() *JournalRequest {
 	r.Before = m.Before
 	r.Limit = m.Limit
 	r.DropsOnly = m.DropsOnly
+	r.MissedDrops = m.MissedDrops
 	if rhs := m.Partitions; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -333,6 +334,7 @@ func (m *JournalReply) CloneVT() *JournalReply {
 	r.WholeUntil = m.WholeUntil
 	r.Kept = m.Kept
 	r.Settled = m.Settled
+	r.HasDrops = m.HasDrops
 	if rhs := m.Added; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -958,6 +960,20 @@ func (m *JournalRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MissedDrops {
+		i--
+		if m.MissedDrops {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xda
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.DropsOnly {
 		i--
 		if m.DropsOnly {
@@ -1054,6 +1070,20 @@ func (m *JournalReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasDrops {
+		i--
+		if m.HasDrops {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xda
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.Settled {
 		i--
@@ -1360,6 +1390,9 @@ func (m *JournalRequest) SizeVT() (n int) {
 	if m.DropsOnly {
 		n += 2
 	}
+	if m.MissedDrops {
+		n += 4
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1395,6 +1428,9 @@ func (m *JournalReply) SizeVT() (n int) {
 	}
 	if m.Settled {
 		n += 2
+	}
+	if m.HasDrops {
+		n += 4
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2994,6 +3030,26 @@ func (m *JournalRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DropsOnly = bool(v != 0)
+		case 3500:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissedDrops", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MissedDrops = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3263,6 +3319,26 @@ func (m *JournalReply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Settled = bool(v != 0)
+		case 3500:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasDrops", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasDrops = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4843,6 +4919,26 @@ func (m *JournalRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.DropsOnly = bool(v != 0)
+		case 3500:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissedDrops", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MissedDrops = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5106,6 +5202,26 @@ func (m *JournalReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Settled = bool(v != 0)
+		case 3500:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasDrops", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasDrops = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

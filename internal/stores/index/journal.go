@@ -22,6 +22,7 @@ import (
 )
 
 // The journal numbers the pairs that a store gains and loses, but for those that it purges, and keeps the newest in files.
+// A name stays for the journal's life from when its chunk was stored or reclaimed, so one that is copied later is left blank.
 // It is only a cache: whatever goes wrong with it moves its horizon forward, and whoever needed the older changes
 // then reads the store. docs/formats/index.md describes the files.
 
@@ -55,6 +56,7 @@ var (
 type change []byte
 
 func (c change) pair() []byte  { return c[:pairBytes] }
+func (c change) named() bool   { return vault.ChunkID(c) != vault.ChunkID{} }
 func (c change) dropped() bool { return c[droppedAt] != 0 }
 func (c change) time() int64   { return int64(binary.BigEndian.Uint64(c[timeAt:])) }
 

@@ -94,7 +94,7 @@ func TestTheDigestsAndTheJournalAgreeWithTheEntries(t *testing.T) {
 }
 
 func TestASummaryWhoseCacheDoesNotVerifyKeepsOnlyItsCounts(t *testing.T) {
-	sum := &summary{entries: 3, duplicates: 1, wholeUntil: 9, journal: extent{1, 5, 7}, marks: marks{2, 100, 0}, summed: true}
+	sum := &summary{entries: 3, duplicates: 1, wholeUntil: 9, journal: extent{1, 5, 7}, marks: marks{2, 100, 0, 11, 12}, summed: true}
 	sum.digests[77] = 1
 	raw := sum.encode(true)
 	require.Equal(t, sum, parseSummary(raw))

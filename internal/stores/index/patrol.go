@@ -45,6 +45,7 @@ func keyAt(place uint64) []byte {
 type patrol struct {
 	wake     pace.Bell
 	interval time.Duration
+	ahead    int64
 
 	mu      sync.Mutex
 	entries int64  // that it may read
@@ -60,7 +61,7 @@ func (p *patrol) order(entries int64) {
 	p.wake.Ring()
 }
 
-func (p *patrol) goAhead() { p.order(aheadEntries) }
+func (p *patrol) goAhead() { p.order(p.ahead) }
 
 // due returns how many entries may be read.
 func (p *patrol) due() (entries int64, orders int) {

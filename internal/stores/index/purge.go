@@ -30,6 +30,25 @@ func pairsWhere(pairs []byte, wanted func(pair []byte) bool) (some []byte) {
 	return some
 }
 
+// having returns those of some pairs that the store has, or else those that it lacks.
+func (s *store) having(pairs []byte, has bool) (some []byte, err error) {
+	err = s.view(func(t txn) error {
+		t.cursor = t.version.Cursor()
+		defer t.cursor.Close()
+		for _, pair := range opDrop.inKeyOrder(pairs) {
+			e, err := t.get((*vault.ChunkID)(pair))
+			if err != nil {
+				return err
+			}
+			if e.has(refIn(pair)) == has {
+				some = append(some, pair...)
+			}
+		}
+		return nil
+	})
+	return some, err
+}
+
 // mayPurge comes before the directories are asked which refs to drop. It fails while a pack that they lack may yet come.
 func (s *Service) mayPurge() error {
 	var whole bool

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/pace"
+	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/refset"
 )
 
@@ -107,14 +108,25 @@ func (s *Service) purgeAdded(ctx context.Context, end uint64) error {
 			s.store.markChecked(end)
 			return nil
 		}
-		var added []byte
+		var (
+			added    []byte
+			nameless []vault.Ref
+		)
 		for raw := range slices.Chunk(changes, changeBytes) {
-			if c := change(raw); !c.dropped() {
+			c := change(raw)
+			if !c.dropped() {
 				added = append(added, c.pair()...)
 			}
+			if !c.named() {
+				nameless = append(nameless, refIn(c))
+			}
 		}
-		if _, err := s.purge(ctx, added); err != nil {
+		gone, err := s.purge(ctx, added)
+		if err != nil {
 			return err
+		}
+		if slices.ContainsFunc(nameless, gone.Has) {
+			s.oweRound()
 		}
 		s.store.markChecked(to)
 		from = to

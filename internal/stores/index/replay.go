@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/formats/refset"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
@@ -58,12 +57,13 @@ type replayed struct {
 	covered   bool     // the journal reaches back far enough, or had no need to
 	theirs    gap
 	settled   bool // the source knows of nothing that it has yet to add or drop
+	hasDrops  bool // and has lost none that it took
 }
 
-// replay takes a source's changes since a time. A drop counts only if this site's directory agrees.
-func (s *Service) replay(ctx context.Context, from source, since int64, dropsOnly bool) (replayed, error) {
-	request := &JournalRequest{Owner: uint32(from.owner), Partitions: from.partitions, Since: since, DropsOnly: dropsOnly, Limit: firstPageChanges}
-	result, gone := replayed{theirs: noGap, settled: true}, refset.Set{}
+// replay takes the changes of a source that a request asks for. A drop counts only if this site's directory agrees.
+func (s *Service) replay(ctx context.Context, from source, request *JournalRequest) (replayed, error) {
+	request.Owner, request.Partitions, request.Limit = uint32(from.owner), from.partitions, firstPageChanges
+	result := replayed{theirs: noGap, settled: true, hasDrops: true}
 	for {
 		var err error
 		if request.Digests, err = s.store.digests(request.Partitions); err != nil {
@@ -79,7 +79,7 @@ func (s *Service) replay(ctx context.Context, from source, since int64, dropsOnl
 		if len(reply.Added)%pairBytes != 0 || len(reply.Dropped)%pairBytes != 0 || len(reply.Digests) != len(request.Partitions) {
 			return result, vault.Errorf(vault.Invalid, "node %d sent a malformed part of its index's journal", from.owner)
 		}
-		if err := s.takeChanges(ctx, reply, gone); err != nil {
+		if err := s.takeChanges(ctx, reply); err != nil {
 			return result, err
 		}
 		if request.Partitions, err = s.differing(request.Partitions, reply.Digests); err != nil {
@@ -87,6 +87,7 @@ func (s *Service) replay(ctx context.Context, from source, since int64, dropsOnl
 		}
 		result.differing, result.covered = request.Partitions, reply.Covered || len(request.Partitions) == 0
 		result.theirs, result.settled = result.theirs.join(gap{since: reply.WholeUntil, kept: reply.Kept}), result.settled && reply.Settled
+		result.hasDrops = result.hasDrops && reply.HasDrops
 		if reply.Before == 0 || len(request.Partitions) == 0 {
 			return result, nil
 		}
@@ -94,18 +95,27 @@ func (s *Service) replay(ctx context.Context, from source, since int64, dropsOnl
 	}
 }
 
-// takeChanges adds to gone the refs that it drops, so that it does not take their earlier adding.
-func (s *Service) takeChanges(ctx context.Context, page *JournalReply, gone refset.Set) error {
-	if len(gone) > stepEntries { // whatever is added in vain goes again once its grace is over
-		clear(gone)
-	}
+// takeChanges asks the directories only about what would change this store.
+func (s *Service) takeChanges(ctx context.Context, page *JournalReply) error {
 	s.taken.Add(int64(len(page.Dropped) / pairBytes))
-	dropped, err := s.purge(ctx, page.Dropped)
+	dropped, err := s.store.having(page.Dropped, true)
 	if err != nil {
-		s.patrol.goAhead()
+		return err
 	}
-	gone.Merge(dropped)
-	return s.take(pairsWhere(page.Added, func(pair []byte) bool { return !gone.Has(refIn(pair)) }))
+	if _, err := s.purge(ctx, dropped); err != nil {
+		s.oweRound()
+	}
+	added, err := s.store.having(page.Added, false)
+	if err != nil || len(added) == 0 {
+		return err
+	}
+	// A journal still has the adding of what its store has purged. Whatever cannot be judged now is once its grace is over.
+	whole, isYoung := s.mayPurge() == nil, s.youth()
+	fate := s.askCells(ctx, refsIn(added), false)
+	return s.take(pairsWhere(added, func(pair []byte) bool {
+		ref := refIn(pair)
+		return !fate.reclaimed.Has(ref) && !(whole && fate.unregistered.Has(ref) && !isYoung(pair))
+	}))
 }
 
 // differing returns the partitions whose digests here are not the given ones.
@@ -119,7 +129,8 @@ func (s *Service) differing(of []uint32, theirs []uint64) (rest []uint32, _ erro
 	return rest, err
 }
 
-// replayDrops follows the mending of a gap. Unless this site's other copy shows that no drop is lacking, the patrol goes ahead.
+// replayDrops follows the mending of a gap. Drops that are known to have been missed must all be in the journals of this site's
+// other copy, or every entry is checked. After any other gap, the patrol goes ahead unless that copy shows that none is lacking.
 func (s *Service) replayDrops(ctx context.Context, missed gap) {
 	since := missed.anySince()
 	if since == whole || missed.since == 0 {
@@ -131,37 +142,43 @@ func (s *Service) replayDrops(ctx context.Context, missed gap) {
 	}
 	if missed.since == whole { // or the refill has taken their drops
 		for _, from := range s.counterparts() {
-			_, _ = s.replay(ctx, from, since, true) // the patrol finds the rest
+			_, _ = s.replay(ctx, from, &JournalRequest{Since: since, DropsOnly: true}) // this site's copy decides
 		}
 	}
-	vouched := s.sibling != nil && missed.drops == 0 // whoever missed this node may have missed the other too
+	vouched, complete := s.sibling != nil, s.sibling != nil && !missed.both
 	for _, from := range s.siblings() {
 		if from.owner == 0 || wire.Down(from.to) {
-			vouched = vouched && missed.kept
+			vouched, complete = vouched && missed.kept, false
 			continue
 		}
-		got, err := s.replay(ctx, from, since, true)
+		got, err := s.replay(ctx, from, &JournalRequest{Since: since, DropsOnly: true, MissedDrops: missed.drops != 0})
 		if err == nil && !got.covered {
 			s.oweRound()
 		}
 		vouched = vouched && len(got.differing) == 0 && (missed.kept || err == nil && got.settled)
+		complete = complete && err == nil && got.hasDrops
 	}
-	if !vouched {
+	if missed.drops != 0 && !complete {
+		s.oweRound()
+	} else if !vouched {
 		s.patrol.goAhead()
 	}
 }
 
-// checkUp finds the entries that went missing with their only witness.
-func (s *Service) checkUp(ctx context.Context) {
-	since := s.clock.Now().Add(-checkupInterval).UnixMilli()
+// checkUp finds the entries and the drops that went missing with their only witness.
+func (s *Service) checkUp(ctx context.Context, since int64) {
 	if !s.store.keeps() {
 		s.gaps.open(gap{since: since})
 		return
 	}
-	for _, from := range s.counterparts() {
+	counterparts := s.counterparts()
+	for i, from := range append(counterparts, s.siblings()...) {
+		if from.owner == 0 {
+			continue
+		}
 		s.clients.AwaitIdle(ctx, 1, func() bool { return true })
-		if _, err := s.replay(ctx, from, since, false); err != nil {
-			s.logger.Debug("cannot compare the index with the other site's", "error", err)
+		if _, err := s.replay(ctx, from, &JournalRequest{Since: since, DropsOnly: i >= len(counterparts)}); err != nil {
+			s.logger.Debug("cannot compare the index with its other copies", "error", err)
 		}
 	}
 }
@@ -178,6 +195,12 @@ func (s *Service) serveJournal(ctx context.Context, from *vault.Identity, reques
 	}
 	missing := s.gaps.all()
 	reply := &JournalReply{WholeUntil: missing.since, Kept: missing.kept, Settled: missing.anySince() == whole && s.patrolIsIdle()}
+	// The gap's time may be by the asker's clock, or by one that agrees with this node's.
+	since := request.Since + min(s.clock.Now().UnixMilli()-request.Now, 0)
+	lost := s.store.marks().lostUntil >= since-replayMargin.Milliseconds()
+	if reply.HasDrops = !lost && missing.since != 0; lost && request.MissedDrops && request.Before == 0 {
+		s.oweRound() // this node has relied on the asker for what it lost
+	}
 	var err error
 	if reply.Digests, err = s.store.digests(request.Partitions); err != nil || slices.Equal(reply.Digests, request.Digests) {
 		return reply, err
@@ -186,8 +209,6 @@ func (s *Service) serveJournal(ctx context.Context, from *vault.Identity, reques
 	for i, p := range request.Partitions {
 		wanted[p] = reply.Digests[i] != request.Digests[i]
 	}
-	// The gap's time may be by the asker's clock, or by one that agrees with this node's.
-	since := request.Since + min(s.clock.Now().UnixMilli()-request.Now, 0)
 	s.fillPage(reply, request, since, &wanted)
 	return reply, nil
 }
@@ -211,7 +232,7 @@ func (s *Service) fillPage(reply *JournalReply, request *JournalRequest, since i
 		switch c := change(raw); {
 		case c.time() < earliest:
 			reached = true
-		case !wanted[partitionOf(c)]:
+		case !wanted[partitionOf(c)], !c.named():
 		case c.dropped():
 			reply.Dropped = append(reply.Dropped, c.pair()...)
 		case !request.DropsOnly:

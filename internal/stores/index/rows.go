@@ -147,7 +147,15 @@ func (s *Service) acknowledge(o op, rows []byte) answers {
 }
 
 // apply runs rows on this node's store. Rows that it does not own stay unreached.
-func (s *Service) apply(o op, rows []byte) answers {
+func (s *Service) apply(o op, rows []byte) answers { return s.applyAs(o, rows, manner{}) }
+
+// manner is what a caller knows of some rows.
+type manner struct {
+	dense bool // they name many of the entries from their first to their last
+	old   bool // they are copies of entries that may have been erased long ago
+}
+
+func (s *Service) applyAs(o op, rows []byte, as manner) answers {
 	s.followLevel()
 	if o == opCopied {
 		if s.handedOver.Load() {
@@ -158,15 +166,13 @@ func (s *Service) apply(o op, rows []byte) answers {
 	if (o == opAdd || o == opRecord) && s.drops.holdsAny(o, rows) { // the slot has been stored again
 		s.applyDrops()
 	}
-	return s.applyAs(o, rows, false)
-}
-
-// applyAs is told whether the rows name many of the entries from their first to their last.
-func (s *Service) applyAs(o op, rows []byte, dense bool) answers {
+	if o == opNudge {
+		return s.takeNudges(rows)
+	}
 	size, l := o.rowBytes(), s.layout()
 	out, certainty := newAnswers(len(rows)/size), s.certainty()
 	touched := refset.Set{}
-	if dense && o == opDrop { // applyDrops has noted them all at once
+	if as.dense && o == opDrop { // applyDrops has noted them all at once
 		touched = nil
 	}
 	ordered := o.each(rows)
@@ -177,7 +183,7 @@ func (s *Service) applyAs(o op, rows []byte, dense bool) answers {
 	run := func(t txn) error {
 		if mostlyStored {
 			t.cursor = t.version.Cursor()
-			t.cursor.Dense = dense
+			t.cursor.Dense = as.dense
 			defer t.cursor.Close()
 		}
 		for i, row := range ordered {
@@ -196,10 +202,6 @@ func (s *Service) applyAs(o op, rows []byte, dense bool) answers {
 				t.set(id, old, e)
 			case o == opLookup:
 				e = s.drops.leaveOut(e)
-			case o == opNudge && gapIn(row).anySince() == whole: // drops were missed, and it does not say when
-				s.oweRound()
-			case o == opNudge:
-				s.gaps.open(gapIn(row))
 			case o == opAdd && !e.isOnly(refAt(row[idBytes:])):
 				continue // it is left for the writer
 			}
@@ -207,11 +209,11 @@ func (s *Service) applyAs(o op, rows []byte, dense bool) answers {
 		}
 		return nil
 	}
-	if !dense {
+	if !as.dense {
 		s.store.prefetch(rows, size)
 	}
 	// After an error the rest of the rows stay unreached, which is all that a caller can use.
-	if o == opLookup || o == opNudge {
+	if o == opLookup {
 		_ = s.store.view(run)
 		return out
 	}
@@ -221,6 +223,7 @@ func (s *Service) applyAs(o op, rows []byte, dense bool) answers {
 	}
 	buffered, _ := s.store.update(func(t txn) error {
 		defer s.recent.note(touched, o != opDrop)
+		t.nameless = as.old
 		return run(t)
 	})
 	if buffered >= flushEntries {

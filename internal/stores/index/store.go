@@ -185,8 +185,8 @@ type txn struct {
 	version *lsm.Version
 	writer  *lsm.Writer // nil in a view
 	cursor  *lsm.Cursor // set for reads that ascend
-	// unlogged keeps the changes out of the journal.
-	unlogged bool
+	// unlogged keeps the changes out of the journal, and nameless only their names.
+	unlogged, nameless bool
 }
 
 func (t txn) get(id *vault.ChunkID) (e entry, err error) {
@@ -251,6 +251,9 @@ func (t txn) notePair(id *vault.ChunkID, old, e entry) {
 		term = -term
 	}
 	s.counts.digests[partitionOf(id[:])] += term
+	if t.nameless {
+		id = &vault.ChunkID{}
+	}
 	if !t.unlogged {
 		s.journal.add(id, ref[:], dropped, s.now)
 	}

@@ -22,6 +22,9 @@ const (
 	pullPatience = 5 * time.Second
 	// checkupInterval bounds the life of a gap that nobody reported, as when its only witness died.
 	checkupInterval = 24 * time.Hour
+	// With a short deadline, a change is still compared before the journals forget it.
+	checkupsPerLife = 2
+	shortestCheckup = time.Minute
 
 	livesPerDeadline   = 4
 	longestJournalLife = 7 * 24 * time.Hour
@@ -29,7 +32,7 @@ const (
 
 func (s *Service) flush() error {
 	s.followLevel()
-	return s.store.flush(min(s.clock.Now().UnixMilli(), s.gaps.wholeUntil()))
+	return s.endDropping(func() error { return s.store.flush(min(s.clock.Now().UnixMilli(), s.gaps.wholeUntil())) })
 }
 
 // makeRoom keeps upkeep from filling the memory that new entries need.
@@ -149,13 +152,33 @@ func (s *Service) keepWhole(ctx context.Context) {
 		if missed.since != whole { // or the next start would find the same gap
 			s.store.mark(func(*marks) {})
 		}
+		if missed.drops != 0 {
+			s.store.dirty.Ring()
+		}
 		pace.Sleep(ctx, restPause)
 	}
 }
 
+// keepCheckingUp goes by a saved time, so that restarts do not put it off.
 func (s *Service) keepCheckingUp(ctx context.Context) {
-	for pace.Sleep(ctx, checkupInterval) {
-		s.checkUp(ctx)
+	for last := s.store.marks().compared; ; {
+		interval, now := checkupInterval, s.clock.Now()
+		if s.store.keeps() {
+			interval = min(interval, max(s.journalLife()/checkupsPerLife, shortestCheckup))
+		}
+		last = min(cmp.Or(last, whole), now.UnixMilli())
+		s.store.mu.Lock()
+		s.store.counts.compared = last // it is worth no flush
+		s.store.mu.Unlock()
+		if !pace.Sleep(ctx, max(interval-now.Sub(time.UnixMilli(last)), shortestCheckup)) {
+			return
+		}
+		began := s.clock.Now().UnixMilli()
+		if s.checkUp(ctx, last); ctx.Err() != nil {
+			return
+		}
+		last = began
+		s.store.mark(func(m *marks) { m.compared = began })
 	}
 }
 
