@@ -8,13 +8,11 @@ import (
 	"io"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lockvault/lockvault/internal/base/folder"
-	"github.com/lockvault/lockvault/internal/base/pace"
 )
 
 // A large store of hashes keeps a copy of its filter, with a list of the tables whose keys are in it. A start then
@@ -24,10 +22,7 @@ import (
 const (
 	filterFile    = "FILTER"
 	filterVersion = 1
-	// The copy is written once the tables have not changed for filterQuiet, or after longestFilterWait.
-	filterQuiet       = 2 * time.Second
-	longestFilterWait = 10 * time.Minute
-	wordsAtOnce       = 8 << 10
+	wordsAtOnce   = 8 << 10
 )
 
 var (
@@ -43,18 +38,6 @@ func idOf(table pebble.SSTableInfo) tableID {
 }
 
 type filterHeader struct{ Version, Tables, Levels, Room uint64 }
-
-// keepFilter runs for as long as the store.
-func (s *Store) keepFilter() {
-	for s.tablesChanged.Wait(s.life) {
-		for began := time.Now(); pace.Sleep(s.life, filterQuiet) && len(s.tablesChanged) > 0 && time.Since(began) < longestFilterWait; {
-			<-s.tablesChanged
-		}
-		if err := s.saveFilter(); err != nil && s.life.Err() == nil {
-			s.config.Logger.Warn("cannot keep a copy of a store's filter, so its next start reads more", "folder", s.config.Dir, "error", err)
-		}
-	}
-}
 
 // saveFilter writes a copy if a start would otherwise read more bytes of tables than the copy has.
 func (s *Store) saveFilter() error {

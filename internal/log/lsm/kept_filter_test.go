@@ -45,7 +45,7 @@ func TestAStartSurveysOnlyTheTablesThatItsKeptFilterLacks(t *testing.T) {
 							w.Set(hash(n), numbered(n))
 						}
 					})
-					time.Sleep(3 * filterQuiet)
+					time.Sleep(3 * tablesQuiet)
 				}
 				if test.compacted {
 					require.NoError(t, store.Compact())
