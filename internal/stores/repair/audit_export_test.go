@@ -3,7 +3,7 @@ package repair
 // AuditOnce audits, and repairs nothing.
 func (s *Service) AuditOnce() {
 	var members roster
-	members.refresh(s.config.Peers)
+	members.refresh(&s.config)
 	found := s.audit(&members, false, nil)
 	found.missing, found.more = nil, 0 // the test's directory has no shards behind it
 	s.health.set(found, s.health.rescans.Load(), s.config.Peers.Map().Version)
@@ -12,7 +12,7 @@ func (s *Service) AuditOnce() {
 // Urgencies returns how many shards each of this node's jobs finds gone, in the order of repair.
 func (s *Service) Urgencies() (gone []int) {
 	var members roster
-	members.refresh(s.config.Peers)
+	members.refresh(&s.config)
 	for _, j := range s.audit(&members, false, s.lacksOf(s.askHealth())).jobs {
 		gone = append(gone, j.gone)
 	}

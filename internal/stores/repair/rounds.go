@@ -41,7 +41,7 @@ func (s *Service) keepRepaired(ctx context.Context) {
 	)
 	for live := true; live; live = s.rescanWanted.WaitFor(ctx, pace.ToBeat(auditTick)) {
 		rescans, version := s.health.rescans.Load(), s.config.Peers.Map().Version
-		changed, full := members.refresh(s.config.Peers), time.Since(lastFull) >= max(auditIdle, idleFactor*scan)
+		changed, full := members.refresh(&s.config), time.Since(lastFull) >= max(auditIdle, idleFactor*scan)
 		anyGone := len(members.keeping) < len(s.config.Peers.Members())
 		if placed := s.placed.Swap(false); !changed && !full && s.health.current(rescans, version) &&
 			len(last.jobs)+len(last.missing)+last.stranded == 0 && (!placed || !anyGone) {
@@ -136,7 +136,7 @@ func (r *repairRound) isOver() bool {
 // anyChange reports whether some pack may have lost a further shard since the audit.
 func (r *repairRound) anyChange() bool {
 	members := roster{maps.Clone(r.members.keeping)}
-	if members.refresh(r.config.Peers) || r.health.rescans.Load() != r.rescans || r.config.Peers.Map().Version != r.mapVersion {
+	if members.refresh(&r.config) || r.health.rescans.Load() != r.rescans || r.config.Peers.Map().Version != r.mapVersion {
 		return true
 	}
 	for node, reply := range r.askHealth() {
