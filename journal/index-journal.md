@@ -25,7 +25,35 @@ Nothing in a journal is trusted: a drop counts only if this site's directory agr
 
 The journal is plain files of 64-byte rows, not a table in Pebble. A number is then an offset, and a removed file is gone, where a deleted key may stay for years.
 A week of changes was the plan, but an erased chunk's drop may come half-way through the deadline, so a quarter of that is kept: 42 hours by default.
-The names that a node purges stay out, since that may be a month late. One case is left: a stale entry that is copied from the other site, or dropped by a lookup, is written down when that happens.
+The names that a node purges stay out, since that may be a month late.
+
+## No name past the deadline
+
+The first version could keep an erased chunk's name for a month, or for ever, in three ways:
+
+| Way | Why |
+| --- | --- |
+| A drop was forgotten | Its sender noted a missed owner only in memory, and an owner acknowledged drops that were only in memory. |
+| A drop was known to be missed, and no journal had it | The patrol then read 262,144 entries, and took up to 30 days over the rest. |
+| A stale entry was copied from the other site | It entered the journal as new. A purge is not journaled, so the other site's daily comparison could copy it back, and so on. |
+
+| Design | Verdict |
+| --- | --- |
+| Patrol everything within a quarter of the deadline | It is the only one that needs no argument. At the sizing page's size it is 38,000 entries a second on each node, and 56,000 random reads a second of each cell's directory. Not built. |
+| Check every entry after any gap that the digests cannot clear | Under load they never can, so each restart at night would cost ten hours. |
+| Log a trim only once the owners have its drops | Two nodes that are down would keep erased bytes on every other disk, and fail `gc`. |
+| Write drops ahead to a file | It makes an acknowledgement durable, at 50 bytes and a share of a sync for each. A mark does nearly as well. |
+| **Never forget a miss, and check every entry unless the site's other copy is sure to have the drops** | Kept. |
+
+The sender saves the nudges that it owes before the trim is logged, and says whether both owners missed a row. An owner writes a mark before its first acknowledgement, and removes it after the flush.
+So after a crash it knows whether it can have lost a drop, and a site that loses power while idle still reads no entry. An owner that has lost some remembers when, since the other copy may rely on it. If that copy then says that it missed the same time, both check everything.
+A sender that is cut off misses every owner, and would set all of them reading. It first makes sure that its own cell hears it.
+
+A copied entry's name is left blank in the journal unless its pack is under ten minutes old. If such a ref proves to be gone, every entry is checked. To keep that rare, a replay asks the directories before it adds.
+It first leaves out what would not change its store, so the daily comparison now asks them about next to nothing. That comparison also reads the drops of the site's other copy, and goes by a saved time, which restarts used to put off.
+
+What is left needs both of a site's owners out of reach though running, and their sender's disk lost before they are back, while the other site's drop falls outside the day that is compared. The patrol then finds the entry.
+A dropped entry's bytes can stay in Pebble's files until a compaction reaches them, as before. That is why the names are enciphered.
 
 ## The other readers
 
