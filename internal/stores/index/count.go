@@ -12,8 +12,13 @@ import (
 // A pack's chunks enter the index before the pack is stored, and it may never be. So the count
 // of second copies is checked against the pack directory, which is asked once about each stored pack.
 
-// countPatience is how long a node's report waits for the directory.
-const countPatience = time.Second
+const (
+	// countPatience is how long a node's report waits for the directory.
+	countPatience = time.Second
+	// Over mostChecked second copies are counted as they are. Every node reports at once, and with 50,000 each,
+	// their questions kept a site too busy to answer them. Those that are never stored go after their grace anyway.
+	mostChecked = 2048
+)
 
 // storedPacks holds the packs of contested entries that are known to be registered.
 type storedPacks struct {
@@ -36,8 +41,8 @@ func (p *storedPacks) store(known map[vault.PackID]bool) {
 // countDuplicates returns the second copies that this node indexes and the site stores.
 // Those in a cell that does not answer count as stored.
 func (s *Service) countDuplicates() uint64 {
-	if s.store.duplicates.Load() == 0 {
-		return 0
+	if count := s.store.duplicates.Load(); count == 0 || count > mostChecked {
+		return uint64(count)
 	}
 	count, contested := s.store.contestedEntries()
 	unstored := s.unstoredCopies(contested)
