@@ -48,7 +48,7 @@ func TestAKeptFilterHidesNoKeyAfterPowerCutsAndOldDisks(t *testing.T) {
 						require.NoError(t, store.Compact())
 					}
 					if round == 0 || random.IntN(3) > 0 {
-						time.Sleep(3 * filterQuiet)
+						time.Sleep(3 * tablesQuiet)
 					}
 					disks = append(disks, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random}))
 				}
