@@ -110,11 +110,12 @@ func (s *Service) takeChanges(ctx context.Context, page *JournalReply) error {
 		return err
 	}
 	// A journal still has the adding of what its store has purged. Whatever cannot be judged now is once its grace is over.
-	whole, isYoung := s.mayPurge() == nil, s.youth()
+	siteWhole, isYoung := s.mayPurge() == nil, s.youth()
 	fate := s.askCells(ctx, refsIn(added), false)
 	return s.take(pairsWhere(added, func(pair []byte) bool {
 		ref := refIn(pair)
-		return !fate.reclaimed.Has(ref) && !(whole && fate.unregistered.Has(ref) && !isYoung(pair))
+		mayCome := !siteWhole || isYoung(pair)
+		return !fate.reclaimed.Has(ref) && (mayCome || !fate.unregistered.Has(ref))
 	}))
 }
 
