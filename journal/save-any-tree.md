@@ -101,7 +101,7 @@ Every run's listings and restores matched. The cores waited for their host for 2
 | Night 1 | 15.5, 12.8, 15.3 | 21.1, 11.6, 15.0 | 0.98 | |
 
 **All four aims are missed.** The first night cost the nodes more in each of the three pairs, though its median lies within 0.7.0's range.
-Night 2 has as many changes as night 3 and costs the nodes 2.6 times as much, where 0.7.0 shows little difference. Neither was profiled.
+Night 2 has as many changes as night 3 and costs the nodes 2.6 times as much, where 0.7.0 shows little difference. Neither was profiled then: see [the later nights](later-nights.md).
 
 ## Not built
 
@@ -109,5 +109,5 @@ Night 2 has as many changes as night 3 and costs the nodes 2.6 times as much, wh
 | --- | --- |
 | Leaves of a quarter the size | By a model they save 19% of the tree's new bytes on this night, about 0.8 ms, and cost the client as much in files of its cache. With 100 changes scattered over a million files they save 71%, which would keep that backup within a Save. They also rewrite every tree once. |
 | The client copying unchanged leaves | Building takes 4.5 ms of 80, and half the leaves change. |
-| Split chunks in a Save | Whether to split takes a query. So an edit in a file of over 3 MiB still opens an upload. |
+| Split chunks in a Save | Whether to split takes a query. It was [built later](later-nights.md#edits-of-long-files). |
 | An upload's commit without reads | Only reading shows that a ref holds the node which the client names. |
