@@ -71,3 +71,74 @@ pay for it: 1.24 s against 1.21, and 12.7 s of the client's CPU time against 10.
 For 1 KiB chunks, over half of zstd's time is in its match finder, probably from cache misses in a 256 KiB table.
 A format for small chunks with a smaller table might save 2% of a night's CPU. That did not seem worth a second
 compression format that every restore tool would have to read.
+
+## The exact rules
+
+[The manual](../docs/backup-reference.md) has what a user acts on. These are the fine cases, as of 0.8.0.
+
+### Failures and interruptions
+
+When a node fails, a backup carries on through the others. It waits out larger failures:
+
+| Failure | The backup waits |
+| --- | --- |
+| The whole cluster fails. | 10 seconds plus a quarter of the time that it has run, up to 5 minutes |
+| Nodes are busy, or accept connections and say nothing. | [At least a minute](../docs/client.md#failover) |
+| A step fails, while the sites are in touch and at most two nodes of its cell are down at each. | 5 minutes, and up to 3 more for the last try |
+| The link between the sites is cut, after it has stored anything or run for 5 seconds. | 5 minutes |
+| This machine [loses its network](../docs/laptops.md#sleep-and-a-change-of-network) during a large backup. | 5 minutes |
+| The disks or the link cannot keep up with a large backup. | As long as the nodes are storing data |
+
+A backup that begins during a cut, or finds the other site's nodes stopped, exits 5. With [`--park`](../docs/site-away.md) it goes on at once.
+
+A backup of paths or of a file carries on if the terminal is lost, but one of [a command or a pipe](../docs/backup.md#streams) fails.
+Closed or full output stops no backup, and does not change its exit code. If nobody reads standard error for 5 seconds, lines are dropped. With `--json`, do read standard output, or the command may never exit.
+
+The cluster keeps the chunks of an interrupted backup for 7 days, unless cleanup [needs the space sooner](../docs/cleanup.md#interrupted-backups). A client that was killed, cut off or put to sleep may send its last minute's work again.
+
+### Memory and traffic
+
+The command stays under 300 MB of memory for a million files, or for a stream of any length. A Go program gets the same with `GOMEMLIMIT=230MiB`. Losing the client's [cache](../docs/client.md#the-cache) loses no data.
+
+A large backup sends only the chunks that the cluster lacks. A [small backup](../docs/architecture.md#a-small-backup) sends all of its changed chunks without asking.
+
+### Many backups of one source at once
+
+While the nodes are busy, a source's large backups and streams [take turns](sources-take-turns.md) to begin sending, so that they slow other sources less. None waits for over a minute. Small backups and S3 objects take no turns.
+
+### The result in JSON
+
+| Field | Meaning |
+| --- | --- |
+| `id` | The backup's ID. It is null in a dry run. |
+| `state` | `committed`, or `parked` after exit 9. |
+| `logical_bytes` | The sum of the regular files' sizes. |
+| `read_bytes` | The content that was read, without holes or readings that only check another. |
+| `new_bytes` | The plain size of the chunks that the cluster lacked, with those of the file list. |
+| `sent_bytes` | The size of all chunks that were sent, once compressed and encrypted. |
+| `files`, `folders` | How many entries were saved. `files` counts all that are not folders. |
+
+### Streams
+
+The backup is saved only if the command exits 0, and no file or device on standard input was written or cut short meanwhile. Otherwise it exits 1.
+For several programs, write `-- bash -o pipefail -c 'dump | filter'`, so that the exit status speaks for all of them.
+
+**A pipe or socket is refused with exit 2,** as in `dump | lockvault backup`, because it ends in the same way whether its writer finished or died. The message shows the same command line with `--`.
+`--trust-pipe` or `LOCKVAULT_TRUST_PIPE=1` accepts one. Then you must check the writer yourself, and erase the backup if it failed.
+
+The command after `--` may not read a pipe either. One that ignores its input, such as `pg_dump`, is not affected. Add `</dev/null` for those that read input which they do not need, such as `ssh` and `docker exec -i`. A here-document may be a pipe, so put its text in a file.
+
+Losing the terminal fails the backup of a command or a pipe with exit 1, even under `nohup`, since it may have killed a writer unseen. Start long jobs with `setsid`, cron or systemd.
+
+A stream is read steadily into up to 48 MiB of memory, even while the cluster is slow or briefly away, so a database does not drop its dump as idle.
+
+### Databases and disks that are edited in place
+
+There is nothing to set. The first edit of a chunk of a large file, stream or image stores the whole chunk again, as fragments of 8 KiB. Later edits store only the fragments that they touch.
+Erasing the older backups still erases the overwritten bytes.
+
+Such a file takes more entries in the index, and [restores more slowly](../docs/figures.md#small-edits) as it ages. An edit that rewrites whole pages can cost whole chunks again, which is a [known issue](../docs/known-issues.md). These are always stored in whole chunks:
+
+- Files of up to 3 MiB, S3 objects, and streams that are saved with `--once`.
+- Data that has moved within its file, as in most dumps, and files that are mostly rewritten in long runs.
+- Everything in a cluster whose chunk size is under 32 KiB. A fragment is an eighth of the chunk size.

@@ -51,3 +51,21 @@ A record of 0.7.0 has its line, but no job, cut or overlaps. The client reads th
 - `--job PATH` printed no note, although a full job and a quick one both save that path. The note now names every job that the flags leave in.
 - One name and overlapping paths were first taken for one job, whatever the order. A tester (a model) gave a full job and a quick one the same name, and got the quick one's files with exit 0. Lines that take turns are now two jobs under any name.
 - If an alarm's cut had been erased, any backup before its date was taken. The erased one may have been the first unusual one, and another job may have saved the encrypted files before it. The property test of jobs drew that. The cut is now the job's own last backup before that date.
+
+## The exact rules
+
+[The manual](../docs/restore-reference.md) has what a user acts on. These are the fine cases, as of 0.8.0.
+
+### Jobs
+
+There is no `fullest` if each job excludes something that another saves, or if that job may have been edited since it last ran. A source's S3 objects count as one job, and so do the names that it saved with `--once`.
+
+[Some commands](../docs/restore.md#a-source-with-several-jobs) never pick between jobs. They exit 2 if the source has another active job that `--job` does not rule out.
+A job is **active** if it has a name or has run twice, has saved within 65 days of the chosen backup, and has not been replaced by an edit.
+
+A named job is replaced when a later backup has its name, and other paths or exclusions. Two that take turns under one name stay two jobs, which only an ID or `fullest` tells apart.
+
+Without names, Lockvault cannot tell an edit from a new job, so name each of yours:
+
+- A job counts as replaced once another has begun that saves all of its paths, and excludes no more.
+- After an added exclude or a dropped path, the earlier job stays active for its 65 days, since the later one may be a new quick job. Give `--job` with an ID of the one that you mean.

@@ -64,3 +64,27 @@ A million backups were not tried. The reservation could run beside the writing o
 - If both sites go back to old disks, save other bytes, and get their newer disks back, both backups stay. Readers stop there too.
 - A commit looks in its own cell, and in others only for the source's first backup there. A source that 0.3.0 split, or whose first two backups race with the adding of a cell, can get a second content. Readers ask every cell.
 - The hashes are keyed by the master secret, so a new master secret must keep that sub-key.
+
+## The exact rules
+
+[The manual](../docs/backup.md) has what a user acts on. These are the fine cases, as of 0.8.0.
+
+### Repeats and clashes
+
+| The source has | Result |
+| --- | --- |
+| No backup of that name | It is saved as usual. |
+| One with the same bytes | No backup is added. The command prints that one's ID, and exits 0. |
+| One with the same bytes, which is damaged | Exit 1. Erase it and try again, or save the file without `--once`. |
+| One with the same bytes, which is [still parked](../docs/site-away.md#names-that-are-saved-once) | The command waits up to five minutes for that to be committed, and then exits 5. |
+| One with other bytes, saved or parked | Exit 3. |
+
+If two clients save one name at the same moment, even at different sites, only one adds a backup. Backups that were made without `--once` count too. A name is free again once its backup is erased, is redacted or has expired.
+
+A backup without `--once` can still reuse the name. So read with `cat --once`, which exits 3 if the name is stored with two contents. `cat --by-name` takes the newest.
+
+No policy expires a backup that is saved once. Give it `--keep`, or it stays until it is erased. It is never refused as empty or flagged as shrunk.
+
+A repeat extends the first backup's `--keep` and `--lock` where it asks for more, and leaves its labels. After exit 6, repeat it again.
+A repeat without `--keep` keeps the backup until it is erased. If it was first saved with neither flag, it stays for the repeat's `--keep`, and then as the policies say.
+When the quota or the cluster is full, the client compares the bytes itself, which the audit trail shows as a restore.
