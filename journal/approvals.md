@@ -70,3 +70,76 @@ Three runs each of the real program, on 16 nodes that shared three cores, with 2
 | H5 | 2, administrator | She reads with a recovery credential in a cut, and reads a parked source afterwards. |
 
 Its first version missed H4. The honest officer placed a hold before she attacked, and any call of his records him again.
+
+## The exact rules
+
+[The manual](../docs/approvals.md) has what a user acts on. These are the fine cases, as of 0.8.0.
+
+### What needs a second person
+
+| Once the cluster has had | These need approval |
+| --- | --- |
+| One officer | A credential with the `compliance` or `restore` role |
+| | A `source` credential for a pattern, such as `*` or `laptop-*`, or for an S3 bucket, since it can read those backups |
+| | A credential for a source that has backups, as for a reinstalled machine, or that has another working credential. Parked backups count, and unspent tokens do not. |
+| | Any [recovery credential](../docs/credentials.md#while-a-site-is-down). While a site is away, the other [approves it alone](#while-a-site-is-away). |
+| | Revoking an officer, or making any credential in her name but by her own hand |
+| | [Changing the master secret](../docs/master-secret.md) |
+| | An S3 key whose pattern matches a bucket that exists |
+| | Writing, importing or retiring an [archive](../docs/archives.md#who-may), and `backup --taken` |
+| Two officers | Releasing a hold that somebody else placed |
+| | A change of policy that [keeps less](#policies) |
+| | A [job](../docs/jobs.md) with a `keep`, unless it already has that one for the same sources and the same files |
+| | Removing a job that locks, or having it lock for less time, less often, for fewer sources or other files |
+| | Erasing or redacting [more backups in a day](#erasures) than the plan allows |
+
+Officers are counted by name, and revoked ones still count. So the rules never switch off again. Every node keeps the names outside its data folder, so they outlast old disks and `site accept-old` too.
+The audit trail has an `officer` entry for each.
+
+### While a site is away
+
+- Only that site has such a request. It ends when the site's cell 0 restarts, as the credentials do, and it does not serve once both sites are up. The command then exits 8 with a new request.
+- One site keeps 24 of them. One covers a list of about 400 names.
+- If no officer is in reach, [make one from the secrets file](#if-no-officer-is-left), or restore with a `restore` credential that was made beforehand.
+
+### If no officer is left
+
+The first use of any such credential is in the audit trail as `credential-from-secrets`. For a day, `status` warns of it and the alert
+`LockvaultSecretsFileUsed` fires. The first administrator's credential, which `init` makes, raises no alert.
+
+### Requests
+
+- An approval is for one credential and exactly the action shown. Nothing is queued: it does nothing until the command is repeated.
+- A request waits for 7 days, and its approval then lasts 7 days. It ends sooner if its officer is revoked or suspended, and `credential resume` does not bring it back.
+- Those days end by the clocks or by the time that the judging site has run, whichever comes first. An approval that was asked for and granted under clocks over a day fast ends when they are put right.
+- After exit 5 or 6, run the command again. The approval still serves if the first try is known not to have acted, or if the act cannot happen twice, like an erasure or a release. Otherwise it exits 8 with a new request.
+- An officer cannot approve the requests of her own name. Nor can she approve those of an administrator whom she made, directly or through others, even with another's approval.
+- If neither its record nor the audit trail says who made an administrator's credential, as after `site accept-old`, nobody can approve its requests, or those of administrators that it makes. Have another administrator replace it, or make one from the secrets file.
+- A token that nobody approved is judged again when it is spent, and `enrol` exits 8 if it needs approval by then. That is so for an officer's from before the first officer enrolled, and for a machine's whose source has got backups or a credential since. Its maker cannot approve it.
+- One request covers a whole `--names` list, if up to about 400 of its names need approval. A longer one exits 2: split it.
+- The cluster keeps 256 requests. Beyond that, the oldest that is not waiting to be repeated gives way.
+- A cell 0 that has restarted judges nothing but recovery credentials until it has met its twin. Meanwhile an erasure, or the release of another's hold, exits 5 in every cell.
+- One site can [suspend](../docs/site-away.md#holds-and-revocations) an officer without approval, and `credential resume` needs none.
+- The audit trail has `approval-request`, `approval-grant` and `approval-use`.
+- `approval list --json` gives `[{id, state, action, requested_by, requested, approved_by, expires}]`. `state` is `waiting` or `approved`. Officers, auditors and administrators may list.
+- The `client.json` of `dev up` needs no approval, and does not count as an officer. Other credentials of a development cluster follow the rules.
+
+### Policies
+
+A change keeps less if any source would keep fewer backups, or lock them for less time, than under the policy in force.
+A source with no policy keeps everything, so its first policy keeps less. So does a change of time zone. Another policy makes up for a change only if it keeps
+at least as much by itself, and has no change waiting. `policy undo` never needs approval.
+
+### Erasures
+
+All officers together may erase or redact 100 backups in any 24 hours, or the plan's `erasures-per-day`. The hours must pass both by the clocks and while the first site runs. The audit trail counts them as `erasure-count`.
+Expiry, and what S3 clients delete of their own objects, do not count.
+
+`case redact` asks once for all the backups that are due, before it changes any. One approval covers up to 50,000, and those do not count against the limit.
+It lets the requester erase or redact those very backups. Compare the request with `case show` before you approve it. Programs call `Client.PlanErasures`.
+
+### What one person can still do
+
+- An administrator can keep a copy of a source's first credential, which no node can tell from the machine's own. With `invite` he never has its key, and if he spends the token himself, the machine's `enrol` fails. So ask why before you approve a source's second credential.
+- He can take the first credential of a source that has no backups yet, and will be backed up under a credential for a pattern. An auditor finds it in `credential list`.
+- Whoever has `secrets.json`, or root on a node, has the master secret, and can make any credential until it is [changed](../docs/master-secret.md).

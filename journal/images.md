@@ -79,3 +79,76 @@ Each backup records where it was read from. The next uses a bitmap only if the e
 | Any other | Its address. For a local one, this machine's name too. |
 
 If the server has files or devices of the disk's size open, raw ones too, one of them must also be as then. A file is known by its path, inode, birth time and generation, and by its volume or subvolume. The backup sees a server's process and files only if that runs on the same Linux machine, and you are its user or root.
+
+## The exact rules
+
+[The manual](../docs/images.md) has what a user acts on. These are the fine cases, as of 0.8.0.
+
+### Saving an image
+
+Give each disk a source of its own. A file is saved as it is, so serve a qcow2 file with `qemu-nbd --read-only` to save the disk inside it. Everything but a file's holes is read, and an export's zero ranges are saved as holes.
+
+The disk must hold still. If it cannot be read whole, or a file or a device is written meanwhile, the backup exits 1 and commits nothing. To be sure, it reads a device twice, and a file too if that may have a writer.
+An NBD export cannot report writes, so export a snapshot, as [the recipe for QEMU](#backing-up-a-running-qemu-machine) does.
+
+### Restoring an image
+
+A device or an export must be at least as large as the image, and must be blank unless you give `--overwrite`. A device must not be mounted.
+The whole image is written, zeros included, and what lies beyond stays. If the backup has several files, name one with `--path`.
+
+The restore writes straight to the disk. If it fails, or the backup is erased meanwhile, the disk keeps the part that was written. Nothing more is sent once an erasure is acknowledged.
+
+A [recovery plan](../docs/recover.md) restores an image only as a file. You can also [boot a backup](../docs/mount.md#booting-a-saved-machine) without restoring it.
+
+### Reading only what changed
+
+The backup reads the dirty ranges, and takes the rest from that backup. It also compares a thirtieth of the rest with the disk, in turn,
+so all of the disk is read within 30 backups. It reads everything, and says why, if:
+
+- `--since` is not the whole ID of the source's last backup, as when that one was erased, has expired or is damaged.
+- That backup was not made with `--image`, or has another name or size.
+- The export lacks the bitmap.
+- The bitmap's name lacks that ID, unless you give [`--trust-bitmap`](#clones).
+- That backup was read from somewhere else, so it may be [of a clone](#clones).
+- A sample differs, or a range that the bitmap calls clean has turned to zeros or from them.
+
+If a sample differs, the bitmap has missed a write. Look for what wrote to the disk behind QEMU's back, or cleared the bitmap.
+The new backup is whole, and exits 0. But all that were made by bitmap since the last full read are flagged as `suspect`.
+`list` shows that, a restore or a recovery warns, a rehearsal fails, and the audit trail has a `flag` entry. With [`--park`](../docs/site-away.md), one site takes the flag alone, and passes it on.
+
+### Backing up a running QEMU machine
+
+A backup that fails or is killed loses nothing of the bitmap. Its name holds the last backup's ID, so a clone or an old copy of the disk is never taken for this one.
+
+The scratch file needs room for all that the machine overwrites during the backup. If the script is killed, that file keeps growing until the next run.
+
+| If | Then |
+| --- | --- |
+| The machine has an I/O thread | The recipe refuses, since QEMU 7.2 would abort. Start the machine without one, or save a snapshot of its volume. |
+| The disk has had an external snapshot, or has moved to other storage | The machine now writes to another node, so the recipe refuses. Put that node's name in place of `disk0`. `query-block` shows it. |
+| You want to go back to an internal snapshot | QEMU refuses while the bitmap exists. Remove `lockvault-ID` first, with `block-dirty-bitmap-remove` or `qemu-img bitmap --remove`. The next backup reads everything. |
+| The machine has several disks | Run a copy of the recipe for each, one after the other, with its own node name and source. They are saved as of different moments. |
+| The scratch file's volume fills up | The backup stays right, but the machine's writes fail as on a full disk, and by default QEMU then pauses it. Make room, and resume it with `cont`. |
+| The machine discards blocks during the backup | QEMU ignores that, so they stay allocated. Run `fstrim` at another time. |
+
+### Addresses, devices and flags
+
+An address reads `nbd://HOST[:PORT]/EXPORT` or `nbd+unix:///EXPORT?socket=PATH`. QEMU's own form, `nbd:HOST:PORT`, is refused with exit 2. TLS is not supported, so keep TCP to a trusted network.
+A server that leaves a request unanswered for 2 minutes fails the backup.
+
+Block devices need Linux. A restore to a name under `/dev` that is no block device, such as an inactive volume, exits 1. `/dev/shm` is an ordinary folder.
+
+`suspect` is shown to those who may restore the backup, but not by `list --brief`. A source can be flagged 1,024 times.
+If cell 0 does not answer within 5 seconds, `list` and a restore say `flags unknown` (`may_be_suspect` in JSON), and a backup reads everything.
+
+An image may be cut into other chunks than a stream of the same bytes. `--once` then has the servers read the chunks that differ.
+
+From Go, give `client.Image` or `client.ChangedImage` to `Backup`, and use `RestoreImage`.
+
+### Clones
+
+A clone has the same size and bitmaps as its original, so only the ID in a bitmap's name ties it to one backup. `--trust-bitmap` skips that check.
+If a clone is then copied over the disk, up to 30 backups can hold the other disk's bytes. **So after you exchange or restore a disk, back it up once without `--dirty-bitmap`.**
+
+A backup also reads the whole disk if the export's name or the files behind it have changed, so a disk that has moved is read whole once. Give the server a raw scratch file, as the recipe does, since a new qcow2 file can count as a change.
+The backup sees those files only on the same Linux machine, as root or the server's user. Otherwise it goes by the address. The journal has [the exact rules](images.md#telling-one-export-from-another).

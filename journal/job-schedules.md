@@ -30,3 +30,63 @@ They pass over fields that they do not know, so they would run a weekly job each
 | Refuse the job while any such agent exists | One laptop in a drawer would block it for the fleet. |
 | Let them run it daily | That is safe for `every`, and wrong for `days`. The report could not tell the misses from real ones. |
 | **Do not send it, and say so** | Chosen. `job set` counts those machines, and their cause is `old-agent`. |
+
+## The exact rules
+
+[The manual](../docs/jobs.md) has what a user acts on. These are the fine cases, as of 0.8.0.
+
+### The job's file
+
+A job's paths never include `/etc/lockvault` or `/run/credentials`, through any link or mount, and a job that names them is `refused`. An image of the disk that holds them does include them, so run no agent on a node's host.
+
+### Dumps
+
+A dump or an image is known by its job's name and its `file`. Changing either starts a new series: the old backups stay, and the new ones do not expire them.
+So `job set` refuses another `command` or `image` under the same two, even after `job remove`. Add `--same-data` if it is still the same database or disk. The nodes cannot see an edit of the script itself.
+
+### When a job runs
+
+- Each machine starts at its own time in the first three quarters of the window, or of each part. A run that outlasts it goes on.
+- A machine that was asleep or off catches up once, within 15 minutes of waking. Moving a window starts no run outside it, unless the machine had missed one.
+- A machine runs one job at a time. A job that a shutdown interrupted lets the others go first.
+- A run that saved nothing is tried again after five minutes, and then at longer gaps of up to an hour. A change to the job, or `job run`, tries it at once.
+- A change of summer time neither skips nor repeats a night. The agent follows its machine to another time zone, but on Windows only after a restart.
+- While the cluster is out of reach, the agent goes by the jobs that it last had, also after a restart.
+
+An agent calls every two seconds in a small fleet, and every three to five minutes in one of 52,000. A change or `job run` takes that long to arrive.
+
+### Running now
+
+`job run` takes a name, or the start of several followed by `*`. Each of those machines runs all its jobs once, if its agent calls within 12 hours.
+With a site away, the other takes the request alone, and the command exits 9.
+
+A request passes over a machine that enrols after it, and over one whose agent has since lost its state. So a rebuilt machine is not backed up blank because of an old request.
+It still runs in its window, so restore it before you enable its agent. To run it at once, give `job run` after its new agent has called.
+
+### The timer
+
+An enabled `lockvault-backup.timer` stands down while a running agent's jobs have saved all of its `PATHS` whole in the last 48 hours. It comes back when such a job fails, parks or is changed.
+If a job leaves out files or mounts on purpose, or runs less often, disable the timer yourself. Restart the agent after you change `PATHS`.
+
+### Why a backup is missing
+
+`job status` and the [report](../docs/monitoring.md) name a cause. The error's text may name files, so only a credential that can restore the source sees it.
+
+| Cause | Meaning |
+| --- | --- |
+| `missing-path` | A path of the job is not on the machine. |
+| `source-emptied` | The source is empty, or a mount is gone. If that is right, back up once by hand with `--allow-empty`. |
+| `command-failed` | The command is not on the machine, or did not exit 0. The agent's log has what it printed. |
+| `quota-full`, `cluster-full` | There is no room in the source's [quota](../docs/quotas.md), or in the cluster. |
+| `cluster-unavailable` | The cluster could not take the backup. |
+| `refused` | The credential may not do what the job asks, or the job names the machine's secrets. |
+| `unreadable-files`, `parked` | The backup lacks some files, or is [at one site only](../docs/site-away.md). |
+| `killed` | The agent was killed during the run, as for want of memory, or its machine lost power. |
+| `stalled`, `other-error` | The backup got no further for six hours, or failed in another way. |
+| `old-agent` | The job has `every` or `days`, so it does not run until the machine has release 0.8.0. |
+| `running`, `waiting` | Nothing has failed. The backup is under way, or its time has not come. |
+| `no-job` | The agent calls, and no job matches it. |
+| `out-of-reach` | The agent has not called for 15 minutes. |
+| `no-agent` | No node remembers an agent for the source. |
+
+The nodes remember each job's last outcome, without the error's text, when they restart and when the agent loses its state.

@@ -123,3 +123,78 @@ Those pages are therefore copies outside the store, as mapped pages are. They ar
 - A process that is frozen between its check and its reply still sends that reply, as [a restore does](bugs/X2-frozen-restore.md).
 - The mount has been run only as root. Mounting through `fusermount3` as another user is untested.
 - CI runs the manual's recipe for PostgreSQL. That for booting is in `e2e/guest`, which passes but is too slow for CI.
+
+## The exact rules
+
+[The manual](../docs/mount.md) has what a user acts on. These are the fine cases, as of 0.8.0.
+
+### Mounting backups
+
+Each source is a folder, with a folder for each backup's ID and the symbolic link `latest`. New backups appear by
+themselves. `--source NAME` shows only that source. To stop, interrupt the command or run `fusermount3 -u /mnt/backups`.
+
+**`latest` stays with the backup that was the newest when the link was first read,** so a copy never mixes two backups. To reach a newer one, use its ID or mount again.
+
+- With `--follow-latest`, it leads to the newest backup each time. Then `cd` into it before you copy several files.
+- If the source has [several jobs](../docs/restore.md#a-source-with-several-jobs), a note says which one it took. `--job` chooses.
+- If its backup is erased or expires, it leads nowhere. After a redaction, it leads to the copy once the source's folder is listed again.
+- A [parked backup](../docs/site-away.md) is not listed and is never `latest`, but its ID works as a folder's name. A note says if one is newer.
+
+### Querying a saved PostgreSQL database
+
+The settings keep this server from archiving WAL, taking up the real server's subscriptions, or copying every file into the overlay as it starts. The overlay still needs room for each table that a query uses.
+The user `postgres` must have the number that it had on the source.
+
+### Erasure
+
+These are **copies outside**, which an erasure does not reach:
+
+| Copy | Lasts until |
+| --- | --- |
+| Pages that a program has been given through `mmap`, `sendfile` or `splice` | The mount drops them from the kernel's cache, after half a second. |
+| What an overlay has copied or cached | You unmount it and remove its upper folder. |
+| An NBD client's cache, a guest's memory, and replies already in the socket | The client exits. |
+
+If the mount is paused or killed before it drops those pages, a file that is still open can get them again.
+As with `cat`, a process that is frozen just as it is about to reply [still sends that reply](../docs/promises.md#known-limits) when it wakes.
+
+### The audit trail
+
+The trail records a `restore` when a backup is first looked into, and again when it is used after 30 to 60 seconds
+of rest or after an outage. Listing sources and backups records nothing. The trail does not say which files were read.
+
+### Errors
+
+A program sees only an error number, so the command prints the cause, at most once a second.
+
+| Cause | Through a mount | Over NBD |
+| --- | --- | --- |
+| The backup was erased or has expired | `ESTALE` from what is open, and `ENOENT` by path | `EIO` |
+| The credential may not read it, or was revoked | `EACCES` | `EIO` |
+| No site answers for about 15 seconds | `EIO` | `EIO` |
+| The data is damaged at every site within reach | `EIO`, for that part of the file | `EIO` |
+| A write | `EROFS` | `EPERM` |
+
+Reads work again once a site answers. An NBD reply that is already being sent waits for one, and holds up the others.
+
+### What a mount shows
+
+- Files have their saved modes, times, extended attributes and holes. Owners are the saved numbers, where `restore` goes by names.
+  The user who mounted may read every file, whatever its mode. Devices cannot be opened, and setuid bits have no effect.
+- The names of a hard-linked file share an inode number. Their link count is always 2.
+- A backup's top folder has mode 700 and the backup's date, so that `ls -l` need not open every backup.
+- A symbolic link with an absolute target leads out of the mount, to this machine's own files.
+- A `/` in a source's name is shown as `%2F`, and a `%` as `%25`.
+
+### Flags and limits
+
+Both commands take `--site`, `--critical` and `--limit-rate`, which applies to each backup. With `--json` they print
+`{"dir": ...}` or `{"socket": ...}` once they are ready. They exit 0 when they are stopped. If a mount is killed,
+clear its folder with `fusermount3 -uz`. The next `nbd` replaces a socket that was left behind.
+
+Either command keeps up to 96 MiB of content in memory, and none on disk. A mount also needs memory for each
+name that the kernel remembers. `nbd` takes 64 connections, and requests of up to 32 MiB. Its export has the file's name, and the empty name.
+
+Large reads are faster, so give `tar` the flag `-b 2048`.
+Mapped files, `sendfile` and an overlay's copying go a page at a time, which is much slower.
+See the [figures](../docs/figures.md#mounts). Go programs can skip the kernel with [`OpenFS`](../docs/client.md).

@@ -50,3 +50,30 @@ It does not lapse by itself: a stolen credential must not start to work again be
 ## The pause in expiry stays
 
 Expiry waits after a cut, so that requests which were refused can be repeated ([N7](bugs/README.md)). Holds no longer need that. A longer lock still does, since it needs both sites, and the backup could expire in the second after the link returns.
+
+## The exact rules
+
+[The manual](../docs/site-away.md) has what a user acts on. These are the fine cases, as of 0.8.0.
+
+### Holds and revocations
+
+It is in force at that site at once. The other site gets it when it is back, before it takes part in any client's change. Releases, locks and erasures still need both sites, and exit 5.
+
+If the site that took it is destroyed before the other returns, repeat the command. Old or empty data folders do not lose it, since each node keeps a copy in its state folder.
+If those folders are full, the command exits 6: make room, and repeat it.
+
+### Holds that are taken apart
+
+- A hold at one site is enough, even if both sites run. The audit trail has a `hold-alone` at once, and a `hold` when both sites have it.
+- The other site may already have removed a backup that was being erased or was expiring. A hold on that backup exits 6, and a hold on its source names it. If it is listed once both sites are back, it is held.
+- A repeat exits 9 again. A hold on sources is then placed anew, since the other site may have released the first.
+- Holds that the sites take apart stay separate, even under one name. A `release` ends all of that name that stood when it began, and needs an [approval](../docs/approvals.md) for each that somebody else placed.
+- A site that is alone keeps [the usual limits](../docs/locks.md), takes up to 4,096 holds a cell, and refuses the name `s3-legal-hold`. Once the sites meet, every hold stands, even beyond those limits.
+- A cell that has started removes nothing until over half of its nodes have shown their copies of such holds. If it had lost some, the audit trail gets a `holds-restored`.
+
+### Revoking at one site
+
+A site that has not heard of a revocation goes on serving that credential. So `credential revoke` goes to both sites if it can reach them, unless you give `--site`.
+
+One site only **suspends** a person's credential, or one that is not on record, so that one administrator cannot shut the others out for good. It is refused like a revoked one.
+With both sites up, run `credential revoke` again, or `credential resume NAME`. If every administrator is suspended, issue a new credential [from the secrets](../docs/credentials.md).

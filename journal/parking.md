@@ -146,3 +146,85 @@ Logging those at one site would have needed a new command, for a minute of sendi
 - Where a site's clocks are seen to be wrong, the client's clock counts, within the bounds that the servers know.
 - Two dates are too close to order if they lie within `max-skew`, plus whatever error the clocks have been seen to have.
 - If the sites' clocks are over a day apart at a parked backup's commit, the earlier site counts only if the client's clock agreed with it too.
+
+## The exact rules
+
+[The manual](../docs/site-away.md) has what a user acts on. These are the fine cases, as of 0.8.0.
+
+### Parking backups
+
+`--park` changes nothing while both sites answer, so it can stay in a nightly script. [Central jobs](../docs/jobs.md) park unless they opt out.
+A backup that is running when the other site goes is parked too, even a stream. Without the flag, it would [wait five minutes](../docs/backup-reference.md#failures-and-interruptions) for the link.
+If the link fails during the commit, the command exits 6: look for its ID in `list --parked`, and then in `list`.
+
+| While a backup is parked | |
+| --- | --- |
+| Listing | Only `list --parked` shows it. That asks each site that it can reach, unless you give `--site`. |
+| Restoring | Give its ID. Only the site that has it can restore it, and the other exits 5. |
+| The next backup | It sends only what has changed since this one. |
+| Erasing | It needs both sites, and exits 3 if the backup has asked for a lock or is under a hold. |
+| Locking and redacting | They exit 5. |
+| `find` and cases | They do not search it, and say so. A case on its source waits for it before it closes. |
+| Quota | It must fit, and counts. If both sites park, each can use all the room that was left. |
+| Monitoring | `status`, the report and the alert `LockvaultBackupsParked` count it. The report lists its source as missed. |
+
+An unknown ID also exits 5 while a site that may have parked it does not answer.
+
+### When the site is back
+
+The nodes commit parked backups by themselves, whatever the quota, and `status --wait-healthy` waits for that. Each keeps its ID. Its `--keep` and `--lock` count from the commit, so nothing expires while it is parked.
+If a policy has already chosen another backup for that day, week or month, it keeps both.
+
+Committing a parked backup costs about as much as saving it, so the first night after a long absence is slow. `bench night --site-away` measures that.
+If both sites parked the same new data, it is [stored twice for a while](../docs/cleanup.md#chunks-that-are-stored-twice).
+
+### Which backup is newer
+
+A parked backup keeps its date, and never becomes `latest` over a newer backup. Whatever the clocks say, it comes after the backups that its site already had, and before those that were saved after the sites met again.
+The one exception is a backup that the other site saved with an earlier date, which goes before it.
+
+If both sites parked backups of one source, their dates order them. If the dates are too close to be sure, a policy keeps what it would keep in either order.
+A backup that was parked under fast clocks gets the latest date that it can have had. The journal has [the rules for wrong clocks](parking.md#the-rules-for-wrong-clocks).
+
+### A backup that awaits an officer
+
+A site that is cut off does not hear of the other's revocations, and goes on parking for a revoked credential. So the parked backups of a revoked or suspended credential wait, even those from before the revocation.
+`status` warns of them, and `list --parked` marks them. A compliance officer decides:
+
+```sh
+lockvault admit 3f9c2a71          # it is committed
+lockvault erase 3f9c2a71 --yes    # this works even if it asked for a lock; release any hold first
+```
+
+If the `revoke` command itself reached the site, up to 1,024 backups that it had parked by then need no officer. That does not apply to a name that had been revoked before.
+
+### A site that was replaced
+
+Stop the nodes of a site that you replace, because they cannot learn of it while they are cut off. A client that reaches only that site parks its backup there and exits 9, and that backup is never committed.
+A client that also reaches the surviving site learns of the replacement: its backup exits 5, and its hold goes to the new site.
+
+### Old disks
+
+A cell that starts on disks which lack a parked backup [serves nothing](../docs/runbook.md#old-disks-and-no-twin) until its right disks are back, it reaches its twin, or an administrator runs `site accept-old`.
+The twin never had the parked backups. So put the right disks back **before** the link. Otherwise the cell goes on without those backups, and records `lost-parked` in the audit trail.
+
+### Names that are saved once
+
+With [`--once`](../docs/backup.md#saving-a-name-once) and `--park`, the result depends on what the site has under that name:
+
+| The site has | Result |
+| --- | --- |
+| Other bytes | Exit 3, as usual. |
+| The same bytes, parked by the same credential | The command prints that backup's ID. |
+| The same bytes, saved | They are parked again, because one site cannot extend the saved backup's retention. |
+
+Once the sites have met, a parked name is taken at both. Other bytes exit 3, and the same bytes exit 5 until it is committed. The command that parked it exits 9 again at that site.
+
+Two sites that are cut apart may park different bytes under one name. Both are committed: the second is listed with `clashes`, and the audit trail gets a `name-clash`. `cat --once` and `wal-fetch` then exit 3 until you erase the wrong one.
+
+`cat --by-name` and `wal-fetch` exit 5 for a name that is only parked, and read it if you add `--parked`. They cannot know of one at a site that does not answer.
+If a site answers but has too many nodes down to search, a missing name gives exit 5 and not exit 4. To finish a recovery without that site, stop the rest of its nodes.
+
+### From Go
+
+Set `BackupOptions.Park`. A parked backup returns its result together with an error of kind `client.OneSite`, as do `Hold`, `HoldSources` and `Revoke`. `ListOptions.Parked` lists parked backups, and `Client.Admit` admits one.

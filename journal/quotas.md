@@ -73,3 +73,46 @@ The extra rows did not show in `bench night --scale 0.1` with a quota of 1 GiB, 
 | --- | --- | --- |
 | The scan | 225, 216, 191 | 12.4, 31.9, 7.8 |
 | The account | 177, 213 | 8.4, 8.4 |
+
+## The exact rules
+
+[The manual](../docs/quotas.md) has what a user acts on. These are the fine cases, as of 0.8.0.
+
+### When a source is refused
+
+The warning ends when the source has a newer backup or another quota, or 36 hours after its last refusal. Each node remembers the last 32 sources that it has refused, until it restarts.
+
+### Sources without a quota
+
+Locked backups cannot be erased to make room, so one limit holds without any quota. Once a site is over 80% full, a source that is charged more than a tenth of that site's space
+can add no locked backup, and can neither set nor lengthen a lock by a repeat of `--once` or over S3. It exits 5, and gets the warning above. A node goes by figures that are up to a minute old. Add space, or give that source a quota, which takes this limit's place. Backups without a lock are not limited, and nor are the locks that policies and officers set.
+
+### What is charged
+
+Sizes are of chunks as stored: compressed, but before erasure coding. The servers read them from the packs. Chunks shared with other sources are charged to each.
+
+The oldest backup is charged all of its distinct chunks, and each later one those that it adds to the one before. Each costs 4 KiB more, or the size of its paths, labels and list of chunks if that is greater.
+That covers all that the source keeps alive. Backups that are [parked](../docs/site-away.md) count too, at either site once the two are in touch.
+A backup that gives up [second copies](../docs/cleanup.md) of chunks is charged for the first ones, so it does that for a sixteenth of the quota at most, and only while the source stays within half of it.
+
+Each site keeps a running sum for the source, so a commit costs the same however many backups there are. Some backups are in that sum only as an upper bound: small ones
+that were far from the limit, those that were made without a quota or were redacted, and those that have lost the one before them. They are measured by `quota show`, and
+when a commit does not fit under the bound. That reads the tables of their packs, so it is slow for a source of many terabytes, but the result is kept.
+
+A source that already has backups when it gets a quota has them counted at its next commit or `quota show`, once at each site.
+
+### Limits
+
+- Measuring needs the cells that have the packs, at one site at least. While one is down at both, a commit that does not fit under the bound exits 5.
+- Release 0.3.0 moved sources to added cells. Such a source is charged the sum of its accounts in all its cells, so a chunk that it has in two of them counts twice. To find them, a source's first commit under a quota asks the few catalog cells that it may have had, and needs each at one site at least. Later commits ask only while those cells have backups of it. A source that has stayed in its cell, where an added one would have taken it, asks that one at each commit.
+- Data that is sent but not committed is counted by each node on its own, in memory. A hostile source that spreads uploads over a cell's nodes can have one quota in flight
+  on each, and four more an hour in abandoned uploads, which cleanup reclaims [within 7 days, or when space runs low](../docs/cleanup.md#interrupted-backups). A source that is at its quota is refused
+  once it has sent 1 MiB, or at its commit.
+- Each node also counts the log entries of a source's uploads that are not committed, at 4 KiB an upload and the size of its checkpoints. Past four quotas
+  or 20,000 uploads in an hour it begins no more.
+- A source's restores, searches, renewals and denied calls go into the [audit trail](../docs/locks.md#the-audit-trail), which is kept for good and is not charged. At each site it gets 10,000 entries a day,
+  or one for each 256 bytes of a quota under 2.5 MiB, and at least 100. Past that, each backup that it restores and each kind of call gets one entry at once, and one that counts the repeats when the cell's day is over.
+- Past half of its quota, each of a source's commits first has the other site hold back its own, which takes one more trip across the link.
+  If a client dies just then, the source's backups at the other site wait until that upload has ended.
+
+`quota set` and `quota remove` exit 0 once the change is in force in every catalog cell. If one is out of reach they exit 6 and name it: repeat the command to finish. A repeated `remove` exits 4 once no cell has the quota. The cell also takes the change up by itself when it is back.

@@ -85,7 +85,7 @@ A backup is **doubtful** if it may be bad, but has an ordinary explanation too. 
 | Files that could not be read for a while have changed by more than one night would explain. | Ordinary change that has added up. |
 | A check had to be skipped, since an earlier backup could not be opened or an old client did not say what it could not read. | An outage. |
 
-### Which backup is the last normal one
+### How `last-normal` chooses
 
 `last-normal` looks at the 30 days up to the source's newest backup, and finds the *first* alarm of any of its jobs. The nights after an attack look quiet, and putting the files back raises an alarm of its own.
 It then takes the job's last backup that is no later than the one with which the unusual backup was compared. If the job has none, it takes one of the job that it was first compared with. With no alarm, it takes the job's newest backup.

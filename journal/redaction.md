@@ -123,7 +123,7 @@ lockvault case show DSR-881
 
 Until then `case list` marks the case (`needs_paths` in JSON), and a restore of a backup that may have come back names it.
 
-### Redaction
+### Redacting one backup
 
 `redact ID --path P` replaces a backup with a copy that lacks the paths and their hard links, and [erases](../docs/locks.md#erasure) the original. It happens whole or not at all, with one entry in the audit trail.
 The copy has a new ID and key, and the same source, date, flags, place in listings and retention. A backup of nothing else becomes an empty one.

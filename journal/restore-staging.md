@@ -220,7 +220,7 @@ It joins a hard link's other names to the one in place. If a program has changed
 
 The last case needs a kill while a folder and a file change places, or a volume without hard links. If you give that restore up, or its backup is erased, remove the entry yourself.
 
-### Syncing
+### What is synced
 
 Contents are synced before they get their names, and the names afterwards.
 

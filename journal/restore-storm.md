@@ -153,3 +153,96 @@ last critical restore passed each step; aged, the medians of 15 rounds, with the
 The whole storm took 180 to 190 ms each way. An opening used to wait for the lease, the audit entry and the key in turn, each behind its own batch.
 Of the 24 ms that remain, 14 are 190 other handshakes on the same cores, before a node can know who is calling. A mark in the TLS hello could
 rank those, but anybody could set it.
+
+## The exact rules
+
+[The manual](../docs/recover.md) has what a user acts on. These are the fine cases, as of 0.8.0.
+
+### The plan
+
+| Key of a step | Meaning |
+| --- | --- |
+| `sources` | A name, a quoted pattern with `*`, `?`, `[a-z]` or `{a,b}`, or a list of those. A pattern also matches a source of that very name. |
+| `to` | An absolute path. `{source}` stands for the source's name, in which `/`, `\`, `:`, `%` and a first `.` become `%XX`. |
+| `critical` | With `true`, these go first, and the servers serve them ahead of other restores. |
+| `at` | Replaces the plan's. |
+| `job` | Takes only the backups of this [job](../docs/restore-reference.md#jobs). |
+| `saved` | Takes only the backups of this path, stream or image. It may be a pattern, such as `'db-*.sql'`. |
+| `paths`, `overwrite`, `delete`, `numeric-owner` | As the [flags of `restore`](../docs/restore-reference.md#flags-of-restore). |
+
+A source that is named in full is restored by each step that names it. Any other is restored once for each `job` and `saved`, by the first critical step that matches it, or else by the first that does. So a last step with `'*'` means all the rest.
+
+Two sources cannot go to one folder in one run, nor one under the other, even through links or bind mounts. All servers may share one `to` if each runs only its own part.
+
+A plan restores files. A database's base backup and log need [their own steps](../docs/postgresql.md#recovering). Keep WAL sources and [S3 buckets](../docs/s3.md) out of its patterns, and copy a bucket with an S3 client.
+A step restores one backup, so it exits 2 if it takes in an S3 object or a name that was [saved once](../docs/backup.md#saving-a-name-once) beside any other.
+
+### Restoring in place
+
+A backup of `/home` alone has that as its top. This step [refuses](../docs/rollback.md#destinations-that-are-refused) it and changes nothing, so give that server a step with `to: /home`.
+
+The other guards of a [rollback](../docs/rollback.md) apply too. Where one asks for `--path .`, as on a replaced disk, write `paths: [.]`. Where one asks for `--yes`, give that to `recover`.
+
+### Sources with several jobs
+
+Write a step for each [job](../docs/restore.md#a-source-with-several-jobs) that you want back:
+
+```yaml
+restore:
+  - {sources: 'db-*', job: files, to: '/srv/recovered/{source}/files'}
+  - {sources: 'db-*', saved: records.sql, to: '/srv/recovered/{source}/dump'}
+  - {sources: 'ward-*', job: fullest, to: '/srv/recovered/{source}'} # the full job, not the quick one
+```
+
+If a step takes in two [active jobs](../docs/restore-reference.md#jobs), that source fails with exit 2, in a rehearsal too. The message has a backup's ID for each job.
+If the source's other recent backups are not of an active job, its newest is restored and a note names them.
+
+If a backup's key is lost, it may be the one that `saved` asks for. Unless another of its job shows otherwise, the source fails, and the message gives an `at` that takes an earlier backup.
+
+### A recovery
+
+No other source starts until the critical ones have ended. Steps run in order, each with its largest source first. Standard error shows the progress every five seconds, and at the end a table lists each source's backup and result.
+
+A failure stops no other source. A source with no backup up to `at` is a failure, and so is a pattern that matches nothing.
+The exit code is 0 if all came back. Otherwise it is that of the failures, or 1 if they differ.
+
+### After a failure or an interruption
+
+Run the same command again. You may mend the plan first. It passes over the sources that are back, and resumes the others from the same backups, unless you change `at`.
+If a chosen backup has been erased or redacted, its source fails once, and the next try takes the redacted copy or an earlier backup.
+
+The progress is kept under `$XDG_STATE_HOME/lockvault/recoveries`, which `delete` spares, until all is back or the command has not run for three days. Until then it exits 1 with another cluster's config.
+
+### Sources that are already back
+
+A source that is back may be in use. So while any unfinished recovery on this machine remembers it, no plan restores over it, however the folder is spelled. If another recovery is restoring it, this one waits.
+
+| The recovery finds | Result |
+| --- | --- |
+| The same backup and paths are asked for, and the folder has some of the backup's names. | It is passed over. No contents are compared. |
+| The folder is empty, as when a new volume was mounted there. | It is restored again. |
+| Another backup or other paths are asked for. | It fails, and nothing changes. |
+| Another recovery began to restore it again, and has not finished. | It fails, and nothing changes. |
+| The folder, a chosen path or a volume under it has none of the backup's names, or cannot be read. | It fails, and nothing changes. |
+| A link to the folder now leads to another that holds files. | A plan that names the link passes over it. One that names the new folder fails. |
+
+If a source came back but for some paths, the next run only adds those. It fails and changes nothing if the step has `delete`, or if a file there differs from the backup's, even in mode or owner. A folder that differs so is named, and left as it is.
+
+A folder that already holds all of its backup's files counts as back. If their metadata differs, root's recovery of it fails.
+
+To restore such a source anyway, stop the programs that use it, and give `--restart --only NAME`.
+
+### A rehearsal
+
+`--rehearse` fetches, decrypts and verifies the same bytes in the same order, with no cache, and writes nothing. It exits 0 only if every source is whole and the deadline would be met.
+It reads the site that `--site` names, or else the first that answers, so rehearse each site in turn. The audit trail records each backup as a restore.
+
+It also says what limited it: this machine's processors, round trips, one large source, or the site's disks and network. It cannot see how fast the replacements' disks write.
+A site fetches lost chunks from the other one, so use `check --read-data` to learn whether each has all its own.
+
+The last rehearsal of a whole plan is shown in `status`, the report and the dashboard, and under `rehearsal` in their JSON. If a site loses its disks or nodes, its pass is forgotten, so rehearse it again.
+
+A failure stays under `failed_rehearsals`, up to 17 a site, and keeps its [alert](../docs/monitoring.md) even through such a loss. To end it, rehearse that site with a plan file of the same name, and at least half as many sources as the failed one could read.
+While a site is down, its result is not shown and its alert is silent.
+
+From Go, use `client.ReadRecoveryPlan`, `Client.Recover` and `Client.Rehearse`.
