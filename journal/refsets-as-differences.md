@@ -75,6 +75,8 @@ The aim of a third is met for a machine whose nightly backups are all kept. A ba
 
 No backup of the simulation or of the recorded check has a refset of 3 KiB. `dev up --eager-upkeep` lifts the limits on size, and both use it, the simulation in three seeds of four.
 A linker flag was rejected, since the recorded check would then judge another program than the one that ships. The recorded check passed with it for 120 s, with seed 6401: 7 faults and 5,014 requests.
+A later run, with seed 6402, also had refiling, saved marks and the new repair of keys, and emptied or replaced disks, a cell and a site: 8 faults and 4,865 requests. Its two violations were two chunks stored twice
+at each site, which looks like [S16](bugs/S16-chunks-stored-twice.md) and was not traced. The simulation starts at level 4, so it refiles only what a site copies from its twin. A test of whole nodes kills the leader after an upgrade.
 
 ## Refsets that are whole already
 
