@@ -115,15 +115,4 @@ A refill copied the packs of locked backups first, and knew only those of the ce
 The test of that order failed three times in ten, and rightly: a copy that failed as the site started was tried again only after all the others. Each group is now retried before the next begins.
 Servers had no word for a critical source. A recovery plan has one, but lies with its user, and a new kind of record would have needed calls, roles and commands of its own. A policy already names a group of sources and is at both sites, so it got a flag.
 
-## What a sweep of two billion chunks needs
-
-The largest store that was swept here had 27 million chunks, in 26 GB. Fifty million did not fit the 30 GB that were free for it. `bench sweep` races 50,000 uploads against cleanup, but it stores only their own chunks. It lacks these:
-
-1. **A fill,** shared among many machines, that can go on after a failure. Streams of 16 random bytes and a pattern at which the cluster cuts took 830 bytes of disk a chunk here, with the journals, and 28 to 39 µs of the nodes' CPU.
-2. **A tenth to erase.** `condemn` must erase every tenth stream with its seeds. It polls `status` every 20 ms, which asks every node, and makes each owner apply a short queue of drops at once. Once a second is enough.
-3. **A host that is lost** between the two cycles, on a cluster that the benchmark did not start.
-4. **The cycle's time,** and the time until `index_entries` has fallen at both sites.
-5. **Restores of kept streams,** and with the other site switched off. Today it restores only its uploads, with both sites up.
-
-With 16 catalog cells of 12 nodes, an owner has 10 million entries in each of its two indexes, or 1.2 GB, and 170 MB of journal. It drops a million from each, in two batches that are too thin for a pass, and so read by seeks. Allow it a GB of memory more meanwhile.
-By the last column, the sweep takes 11,000 CPU seconds, most of them on those 384 nodes. A node that is silent for 10 s has its shards rebuilt, which competes with the sweep.
+The sweep on separate machines has [a page of its own](two-billion-chunks.md).

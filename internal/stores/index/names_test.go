@@ -22,7 +22,7 @@ func withoutPatrol(t *testing.T, test func(t *testing.T, c *cluster, ids []vault
 			config.Standby, config.Turn, config.Ahead = true, 1000*time.Hour, 1
 		})
 		synctest.Wait()
-		ids, refs := c.store(2000)
+		ids, refs := c.store(4000) // so many that no start checks them again
 		time.Sleep(time.Hour)
 		c.traffic.reset()
 		test(t, c, ids, refs)
@@ -171,7 +171,7 @@ func TestTheSitesDoNotHandAPurgedNameToAndFro(t *testing.T) {
 		more := randomIDs(300) // at one site, so that the digests differ
 		require.NoError(t, c.nodes[0].index.Restore(t.Context(), more, c.register(c.pack(0, more)), false))
 		c.nodes[1].index.Compare()
-		require.EqualValues(t, 2*2300, c.firstSiteEntries())
+		require.EqualValues(t, 2*4300, c.firstSiteEntries())
 		settle()
 		require.Equal(t, once, c.nodes[1].journalNames(t, ids))
 	})
