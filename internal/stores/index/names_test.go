@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
 	"github.com/lockvault/lockvault/internal/stores/index"
 	"github.com/lockvault/lockvault/internal/tools/disktest"
 )
@@ -74,6 +75,17 @@ func TestAMissedDropIsMadeUpWhoeverFails(t *testing.T) {
 			restart(nodes[2])
 			settle()
 			away(false, nodes[1])
+		},
+		"one owner crashes, and relies on the other before that hears what it missed": func(nodes []*node, drop func()) {
+			nodes[0].cluster.onCall.Store(new(func(_, _ *node, _ string, request wire.Message) {
+				if index.IsNudge(request) {
+					time.Sleep(4 * time.Second)
+				}
+			}))
+			away(true, nodes[1])
+			drop()
+			away(false, nodes[1])
+			restart(nodes[2])
 		},
 		"the owners crash as they hear of it": func(nodes []*node, drop func()) {
 			away(true, nodes[1:]...)
