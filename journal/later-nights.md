@@ -28,7 +28,8 @@ Whether to split a chunk takes a query, and a query took an upload. So each mach
 | Never split in a Save | No. It gives up [two thirds of the saving](finer-chunks.md) for just the files with few edits. |
 | **A peek: a query that claims nothing** | Kept. One call asks about each chunk and all its fragments. It gives refs only where the parent has them, so the Save's rule for refs is as it was. The client sends the rest, and the group finds them. |
 
-The commit still reads the replaced lists of fragments, which no client caches.
+The commit still reads the replaced lists of fragments, which no client caches. A Save's nodes are not in the index, so a test found that a second name of such a file stored its lists again.
+The client now keeps the parent's lists where it has read the file's earlier version. A copy elsewhere stores them anew, at about 400 bytes for each split chunk, and no fragment.
 
 ## The client
 

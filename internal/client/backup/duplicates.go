@@ -16,6 +16,7 @@ import (
 func (p *parent) lists(ctx context.Context, old *tree.Entry) iter.Seq2[tree.Content, error] {
 	return func(yield func(tree.Content, error) bool) {
 		for part, err := range old.Content.Parts(ctx, p.fetch) {
+			p.noteFragmentLists(part.Extents)
 			if err == nil && len(p.duplicates) > 0 {
 				err = p.noteDuplicateFragments(ctx, part.Extents)
 			}

@@ -10,11 +10,15 @@ import (
 	"github.com/lockvault/lockvault/internal/client/fetch"
 	"github.com/lockvault/lockvault/internal/client/remote"
 	"github.com/lockvault/lockvault/internal/formats/refset"
+	"github.com/lockvault/lockvault/internal/formats/tree"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
 // maxParentBytes bounds the parent's plain nodes that wait to be kept or replaced. The walk is never further ahead of the tree.
 const maxParentBytes = 8 << 20
+
+// maxNotedLists bounds the memory of noteFragmentLists.
+const maxNotedLists = 32 << 10
 
 // parentNodes reads the parent's tree, and remembers which of its nodes the new one keeps. It is safe for concurrent use.
 type parentNodes struct {
@@ -24,7 +28,7 @@ type parentNodes struct {
 	routed sync.Once
 
 	mu    sync.Mutex
-	nodes map[vault.ChunkKey]vault.Ref // all that were read
+	nodes map[vault.ChunkKey]vault.Ref // all that were read, and some lists of fragments
 	// open has those of them that have not been kept so far, if a Save may bring them.
 	open      map[vault.ChunkKey]openNode
 	openBytes int
@@ -56,6 +60,17 @@ func (p *parentNodes) fetch(ctx context.Context, pointers []vault.Pointer) ([][]
 		p.nodes[pointer.Key] = pointer.Ref
 	}
 	return plains, nil
+}
+
+// noteFragmentLists lets a further name or copy of a file keep the lists of its split chunks. The index lacks those that a Save brought.
+func (p *parentNodes) noteFragmentLists(extents []tree.Extent) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for i := 0; i < len(extents) && len(p.nodes) < maxNotedLists; i++ {
+		if x := &extents[i]; x.IsSplit() {
+			p.nodes[x.Key] = x.Ref
+		}
+	}
 }
 
 // read is a tree.Fetch. Whatever the cache lacks takes an upload under which to read it, but for the root.
