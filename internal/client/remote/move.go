@@ -3,6 +3,7 @@ package remote
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -86,7 +87,7 @@ func (r Route) chosenFirst(nodes []*site.Node) {
 }
 
 // errMoved ends a try at a node that is far behind.
-var errMoved = errors.New("it is far slower than the others")
+var errMoved = fmt.Errorf("%w, which is far slower than the others", wire.ErrLeft)
 
 // mover is the way to a node that leaves it if it falls far behind.
 type mover struct {
@@ -135,7 +136,7 @@ func (m mover) Call(ctx context.Context, method wire.Spec, request, reply wire.M
 		waited.Store(0)
 	}
 	if vault.Transient(err) && errors.Is(context.Cause(ctx), errMoved) {
-		return vault.Errorf(vault.KindOf(err), "left %s: %w", m.node.Name, errMoved)
+		return vault.Errorf(vault.KindOf(err), "%s: %w", m.node.Name, errMoved)
 	}
 	return err
 }

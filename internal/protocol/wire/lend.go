@@ -2,6 +2,7 @@ package wire
 
 import (
 	"context"
+	"errors"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -16,12 +17,16 @@ const leastPartBytes = 4 << 10
 // Lender is a message with large bytes fields, which are written from where they lie instead of being copied.
 //
 // A call is finished with its request's bytes when it returns, unless its ctx has ended: they may then still be
-// read, and must not be reused. A reply's bytes must stay as they are until it is spent (see Spender), or for good.
+// read, and must not be reused. That does not apply if the cause was ErrLeft. A reply's bytes must stay as they are until it is spent (see Spender), or for good.
 type Lender interface {
 	// Lend returns the message without those fields, and the fields as they are encoded. See LendField.
 	// The fields of a message may come in any order, so these go last.
 	Lend() (rest Message, parts [][]byte)
 }
+
+// ErrLeft is the cause, perhaps wrapped, with which to cancel a call that goes to another node instead.
+// Its caller will not know of that, and reuses the bytes. So if they are still being written, the connection is closed.
+var ErrLeft = errors.New("the call has left the node")
 
 // LendField implements Lend for a bytes field, which may be a repeated one.
 func LendField(message proto.Message, name protoreflect.Name) (rest Message, parts [][]byte) {
@@ -75,20 +80,29 @@ func lendingFrame(typ frameType, call uint32, method string, message Message) (*
 	return f, nil
 }
 
-// callFrame encodes a call. The caller runs settle when the call is over.
-func callFrame(method string, request Message) (f *frame, settle func(context.Context), err error) {
-	f, err = lendingFrame(frameCall, 0, method, request)
-	if err != nil || f.lent == nil {
-		return f, func(context.Context) {}, err
-	}
+// callLending is call for a frame that lends its request's bytes. It returns only once the caller may do with them what Lender says.
+func (c *outbound) callLending(ctx context.Context, f *frame, borrows bool) (body, error) {
 	gone := make(chan struct{})
 	f.gone = func() { close(gone) }
-	return f, func(ctx context.Context) {
+	left := func() bool { return errors.Is(context.Cause(ctx), ErrLeft) }
+	defer context.AfterFunc(ctx, func() {
 		select {
 		case <-gone:
-		case <-ctx.Done():
+		default:
+			if left() {
+				c.fail(ending{cause: c.unreachable(ErrLeft)})
+			}
 		}
-	}, nil
+	})()
+	got, err := c.call(ctx, f, borrows)
+	select {
+	case <-gone:
+	case <-ctx.Done():
+		if left() {
+			<-gone
+		}
+	}
+	return got, err
 }
 
 // borrowBytes is the size from which a request's memory is worth using again.

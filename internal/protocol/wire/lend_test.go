@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
@@ -43,5 +44,26 @@ func TestLentBytesArriveAndAreFreeWhenTheCallReturns(t *testing.T) {
 		requireKind(t, vault.Unknown, err)
 		require.NoError(t, ctx.Err(), "a paused node gives the bytes back")
 		clear(request.Sealed)
+	})
+}
+
+func TestACallThatLeavesItsNodeReadsItsBytesNoMore(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster, network *testnet.Memory, a *server) {
+		api.Put.Handle(a, func(_ context.Context, _ *vault.Identity, request *api.PutRequest) (*api.PutReply, error) {
+			assert.False(t, bytes.Contains(request.Sealed, []byte{0}), "bytes were sent after their buffer was used again")
+			return &api.PutReply{}, nil
+		})
+		node, request := c.pool(source).At("a", 1), &api.PutRequest{Sealed: bytes.Repeat([]byte{1}, 8<<20)}
+		_, err := api.Put.Call(t.Context(), node, request)
+		require.NoError(t, err)
+		resume := network.Pause("a")
+		ctx, cancel := context.WithTimeoutCause(t.Context(), 100*time.Millisecond, wire.ErrLeft)
+		defer cancel()
+		_, err = api.Put.Call(ctx, node, request)
+		requireKind(t, vault.Unknown, err)
+		clear(request.Sealed)
+		resume()
+		time.Sleep(time.Second)
+		require.False(t, node.Down())
 	})
 }

@@ -90,16 +90,18 @@ func (r *Remote) send(ctx context.Context, method string, request Message, borro
 	if ctx.Err() != nil {
 		return body{}, gaveUp(vault.Unavailable, r.address, context.Cause(ctx))
 	}
-	f, settle, err := callFrame(method, request)
+	f, err := lendingFrame(frameCall, 0, method, request)
 	if err != nil {
 		return body{}, err
 	}
-	defer settle(ctx)
 	bulk := slices.Contains(r.pool.bulkMethods(), method)
 	c, err := r.connection(f.size(), bulk)
 	if err != nil {
 		f.release()
 		return body{}, unanswered{err}
+	}
+	if f.lent != nil {
+		return c.callLending(ctx, f, borrows)
 	}
 	return c.call(ctx, f, borrows)
 }

@@ -3,6 +3,7 @@ package wire
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"time"
 
@@ -19,7 +20,7 @@ const (
 	leaveAfter = SuspectAfter
 )
 
-var errTooSlow = errors.New("the node has been demoted, and has yet to answer")
+var errTooSlow = fmt.Errorf("%w, which is demoted and has yet to answer", ErrLeft)
 
 // Demoted is the refusal by which a node tells a caller from outside its cell to ask it last.
 func Demoted(name string) error { return vault.Errorf(vault.Unavailable, "%s%s", name, demotedWords) }
