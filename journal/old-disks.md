@@ -153,3 +153,104 @@ The twin lists such a backup as it does all that it has adopted, before it has t
 
 **Erased refs that went with the log.** An adopted tombstone has no refset, so other cells could not know that some of their chunks must meet the deadline. The twin keeps those refs for only
 three cycles, and a replacement takes longer. So the cell's marks say for a while that any slot may have been reached. That costs the zeroing of bytes that could have waited, for the packs that exist then.
+
+## The exact rules
+
+[The runbook](../docs/runbook.md#old-disks-and-no-twin) has what an operator acts on. These are the fine cases, as of 0.8.0.
+
+### How old disks are noticed
+
+Each node keeps a *high-water mark* outside its data folder. It records that the cell has served, how many backups and packs it has taken, how many backups it has removed, and its last change to a lock, a hold or a case.
+All of that but the count of packs is synced at both sites before a change is acknowledged, by all but two of the cell's nodes if they answer, and by half of them at least.
+So backups exit 6 while most of a cell's state folders fail, and `status` then does not say `writable`.
+
+A cell that starts relies on its marks once more than half of its nodes have shown one, or all have answered. A cell of 8 needs 5, one of 9 or 10 needs 6, and one of 11 or 12 needs 7.
+Its twin's marks will do in their place. Otherwise it serves nothing, and `status` says so. Start the other nodes, including any that were added and have never run.
+If they are gone, run `site accept-old`, and again after each restart of the cell without them and its twin. A start with [`--force-from-survivors`](../docs/runbook.md#a-cell-and-its-twin-are-both-hit) also does without them.
+
+A cell counts as old if its log has less than its nodes' marks say. It also does if three of its nodes name a lock, a hold, a case, an erasure or a last backup, and the log has another change in that place.
+If catching up breaks off halfway, the cell does not serve, and its twin cannot later be opened from that partial copy.
+
+A cell that lacks only packs serves what it has, even without its twin, but does not count as a complete copy. It checks its packs against the backups of the site's other cells.
+Only after that does `status` say that every backup can be restored.
+
+The marks are in the first of these that is set: `state_dir` in the node's config, systemd's state directory (`/var/lib/lockvault`
+with the packaged unit), and the config's own folder. Keep that folder off the data disks and out of their snapshots, and never
+restore it. A missing or rotten mark does not count as shown, but blocks nothing once all the cell's nodes answer. So a site that has lost only power, or has only its disks left, restores alone.
+A node that cannot keep one does not start.
+
+### What `accept-old` keeps and forgets
+
+The site then restores what it has, and says how many changes it has forgotten. It lacks the backups, locks, holds on backups and cases made since its disks were copied, and has those that were
+erased since. The command goes into the audit trail as `accept-old`. [Replace the other site](../docs/runbook.md#a-site-is-lost), then erase those
+backups again; the receipts name them. Set the locks and holds again too. What the nodes keep in their state folders is not forgotten: revocations, officers, policies, quotas,
+holds on sources, holds that the site took alone, S3 keys, buckets' settings, jobs and approvals. If both sites are old, running the command for one opens both.
+It exits 6 if some cells accepted it and others could not be reached: repeat it once they run. Once the site has made a new change, all other disks from before the command count as old, even those with more backups on them.
+
+Images of whole machines take the marks back too, so such a site cannot tell that it is old. But each machine remembers its last backup in its cache.
+If the site has no record of that, the machine's listings and restores exit 5, and name the backup. The same command ends that for all machines, whichever one it is run on.
+
+A cell that has served before and is empty at both sites needs `--afresh` as well, and both halves must run. It starts again with nothing, and cleanup frees the data of its backups
+in all other cells. The audit trail has that as `start-afresh`. Run `lockvault check` afterwards, which names the backups of other cells that had data in it.
+Cell 0 also loses all erasure cases and the list of credentials. It keeps what the state folders have, as above, and credentials that were not revoked go on working.
+Besides the marks, key shards in a `key_dir` show that a cell has served, and so do the site's other cells if they run.
+
+### When two histories meet
+
+If both sites go back to images of whole machines and serve, and newer disks then return, each history may have changes that the other lacks. They are merged, and the nodes log a warning.
+
+| Changed in both | Result | Then |
+| --- | --- | --- |
+| Holds on sources | All that either has stand, even one that the other had released. | Check `holds`. |
+| A backup that one locked or held, and the other removed | It is [held back](../docs/runbook.md#a-backup-is-held-back). | Reinstate it. |
+| A backup that one redacted, and the other erased or redacted | The copy is erased, or each copy loses what the other lacks, in the first officer's name. If one history had removed its own copy too, the other's is erased. That waits for a copy's locks and holds, and meanwhile the nodes log `a redacted copy still has files`. | Nothing. If a redaction was made below format level 4, or removed over 8,000 separate stretches, the other copy cannot be erased or expire meanwhile. |
+| Any policies | Each on which the two differ stays with its locks, and keeps every backup for 200 years. Of two with one name, one gains a suffix. | Check `policy list`, and set or remove each of those. Until then nothing of their sources expires by a policy. |
+| One quota | The larger applies, or none if one was removed. | |
+| Revocations | All apply. | |
+| One case's reference was opened | It has the paths and sources of both. It is open unless both had closed it. Of two closings the later stays. | |
+| One made a backup, and the other closed a case of its source | The backup returns, and the case is [reopened](../docs/erasure-requests.md#a-case-that-is-reopened). | Check `case list`, and give the case its paths again. |
+| The audit trail | It has the entries of both, and then `trail-forked`. | `audit verify` fails until `--since` is past that entry. |
+| Nodes or cells | Only one history's stay. | Check `status`, and add the other's again. |
+
+Suppose that a change to the map or to a case exited 6, and that the first site then ran on disks which lack it. That change never takes effect, even if the disks that have it return. The audit trail then shows it, followed by the same entry as refused.
+
+The same goes for a change to a quota, once both sites have run without it. The exception is if the first site restarted before the change was settled. Then both values return with the disks, and the table applies.
+
+### Answers that are given alone
+
+A cell warns the client that an answer may be old if the cell has not compared itself with its twin since it started, or if the twin has not answered it for 4 seconds.
+The client then asks the twin's nodes, even under `--site`, which takes a second or more if they are silent.
+
+| The other site | Result |
+| --- | --- |
+| Knows that this one was replaced | The client takes up the new map and asks again. A running restore stops using the old nodes. |
+| Knows that the backup was removed | Its restore exits 4. If that removal is still undecided here, this site restores it, or exits 5 if it has restarted. |
+| Is current, while this one has restarted or knows of fewer backups, removals, locks, holds or cases | The client takes that site's answer. |
+| Shows that the answer is out of date, but cannot answer itself, or `--site` rules it out | Exit 5. |
+| Has a hold on a source, a policy or a quota that this restarted site lacks, on any node of the twin or of the next eight cells | Commands that would show it exit 5, unless the client can get that site's answer. |
+| Has a lock, a hold or a case that this one lacks, and lacks one of this one's | Exit 5, until the link is back and [the histories meet](../docs/runbook.md#when-two-histories-meet). |
+| Lists a backup that this restarted site has no record of, or has removed one that it lists, although both have the same totals | The listing, or the search for a stream by its name, exits 5 in the same way, unless that site is current and the client can get its answer. If the other site has also restarted and lacks changes, its answer is not used either. |
+| Differs only by holds or revocations that either site took alone | Neither counts as old. `holds` shows the holds on sources of both sites, unless `--site` names one. |
+| Is out of reach | The answer stands, unless this machine's cache shows it to be old. It exits 5 if a restarted site has no record of this machine's last backup, or offers one that this machine has erased. A search that finds nothing exits 4, and says that the other site was not heard. |
+
+A cell that has restarted without its twin does only what it takes to restore, to list, to approve, issue or revoke recovery credentials, and to replace the twin.
+It cannot tell whether an earlier commit succeeded, so such a backup exits 6.
+
+### Forced starts, held-back backups and mounts
+
+The four go on from the best of their logs, and other nodes join as they return. If one of the four disks was rolled back,
+acknowledged changes may be lost. A node that is started with the flag also drops any changes of its own that the cell lacks. The cell then serves reads, and once it has six
+nodes it can take writes; replace its twin next, with [`--accept-loss`](../docs/runbook.md#when-a-replacement-is-refused) if data is gone. The audit trail has such a start as `forced-start`.
+
+`status` names a backup that is held back, and says that data is at risk. One site has removed the backup, although the other knows of a lock or a legal hold on it.
+This happens when both sites have run on images from before the lock or the hold, and one has then got its own disks again.
+That site keeps the only copy, and serves none of it until a compliance officer gives it back.
+
+Do not leave it for long. The site repairs its key and its packs like any other's, so you may swap disks and replace nodes one at a time.
+But the other site cannot help, so the loss of three disks of a cell at once can lose the backup. If the cell loses its log too, only the audit trail's `held-back` entry shows that.
+To replace that site or one of its cells meanwhile takes `--accept-loss`. [The last guard](two-site-changes.md#the-last-guard) says exactly when a removal is held back.
+
+`status` names 20 held-back backups of each cell at a time.
+
+A node notes in its state folder where the file systems of its data and keys are mounted. It refuses to start if one of those mounts is gone, or if a new mount covers a folder that it has used. Either would hide shards that it has confirmed. Its log says which.
+A data folder that moves together with its state folder, as a development cluster's does, needs no command. Neither does a new `data_dir` in the config. `status` then warns for as long as the old one has key shards: remove them with `shred -u` once it is healthy.

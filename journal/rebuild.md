@@ -107,3 +107,80 @@ not come yet. Both now wait for the backfill, and in the second run the two inde
 
 - A rolled-back cell that can reach no node of its twin restores what it has. [old-disks.md](old-disks.md#a-whole-cell-on-old-disks) shows why.
 - A superseded site stops only once it hears from the survivor.
+
+## The exact rules
+
+[The runbook](../docs/runbook.md) has what an operator acts on. These are the fine cases, as of 0.8.0.
+
+### The stages of catching up
+
+A cell cannot tell from its own disks that they are current. So whenever four or more of its voters have restarted
+together, it begins a new [life](../docs/cells.md#lives), and compares itself with its twin before it answers.
+A running cell does the same if it finds that its twin has changes which it lacks, as when newer disks have been put back there.
+
+| Stage | The cell | Clients |
+| --- | --- | --- |
+| Comparing | Copies the audit trail, backups, locks, holds and erasures that it lacks, and in cell 0 the credentials and cases. | Go to the twin. Uploads that the cell has forgotten fail cleanly. |
+| Alone, once the twin has not answered for a second | Serves reads from its own quorum, and runs no cleanup. Before each answer it dials the twin's nodes, and adopts what any of them knows, even without a leader. An empty cell serves nothing, nor does one [behind its marks](../docs/runbook.md#old-disks-and-no-twin). | Restores and listings work, and the client [checks them](old-disks.md#answers-that-are-given-alone) with the other site. Changes, searches for an erasure request, and an ID that the cell has no record of exit 5. |
+| Backfilling | Fetches keys, then packs. The newest backup of each job that ran in the last 30 days, and of each source, comes first, beginning with the sources of [critical policies](../docs/retention.md). Locked backups follow, and then the rest, newest first. | Backups commit. If one reuses a pack that this site lacks, that pack is fetched at once. The site lists what it has yet to copy as `copying`. `latest` still chooses such a backup, and its restore goes to the twin. Without the twin it exits 5, and names the newest that the site has whole. `check` exits 5 at this site. |
+
+The backfill fits itself to the link between the sites, and needs no setting. It asks for more while calls to the twin stay quick, and for less once
+they take 10 ms longer than usual, or a quarter longer on a long link. So backups go first. While they fill the link by themselves, each cell copies only one chunk at a time.
+
+A copied lock runs for as long as it had left at the twin, so it may end late and never early. A policy
+change that is waiting out its delay when cell 0 of the first site loses its log starts that delay again.
+
+If every node of a cell answers, but too few still have their log for it ever to have a leader, the cell drops
+what is left and starts as an empty one. It does so only while its twin serves and is complete.
+
+A cell finds its twin even if that has been replaced since its disks or configs were written: the twin hands it the newer map.
+
+### What a replacement checks
+
+`site replace` and `cell replace` shut nodes out for good. So they first check that no last copy would be lost, which takes a while in a large store:
+
+- Each surviving twin must have a leader. It must have every key and chunk that a backup needs, and be able to read them. It reads all its key shards, and its other shards [for a minute](../docs/runbook.md#if-the-survivor-proves-to-have-rot). A new cell that takes no packs yet is exempt.
+- If any of the replaced nodes still answer your machine or the survivor, they must have no parked backup, and no legal hold or revocation that they took alone.
+- If they answer your machine, they must know of no backup, erasure, lock, hold, policy, quota, credential, bucket, S3 key or job that the survivor lacks, as it may on images of whole machines.
+- Every cell must answer at one site at least, since the check reads all the lists of backups.
+- To replace the second site's cell 0 alone, one of that site's other cells must answer, if it has any. Otherwise each site could replace the other's during a cut.
+- The site of the replaced nodes must have no backup that is [held back](../docs/locks.md#the-last-guard), since it has the only copy of that.
+
+The survivor cannot tell a lost site from one behind a cut link, so the command also asks the old nodes itself, even under `--site`.
+If the cut hides them from your machine too, the replacement goes ahead, and drops what that site took alone. So make sure first.
+`site replace` says how many parked backups the lost site has, if it still answers. `--accept-loss` is audited as `accept-loss`, and `--yes` does not imply it.
+
+Before a replacement, each surviving cell reads its shards for a minute, oldest first. In a large store only the copying reads them all, and `status` warns until then that the old disks must not be wiped.
+The survivor looks for its lost chunks every ten minutes at least. Nodes that lend give no keys, which is why it reads all of those beforehand.
+
+Clients find the new site through the survivor, and write it into their configs. A config that lies unused, like those that are kept with the recovery plan,
+does not learn of the new site, so run `lockvault list` with each of them now. An old node that returns learns of its
+replacement from the survivor, destroys its key shards of backups erased since, and stops for good. But an old node that
+cannot reach the survivor can still serve old backups to a client that has not heard of the replacement. So keep the old hosts switched off. Once `status` is healthy, **wipe the old disks**, and any `key_dir`.
+
+The new nodes of a replaced cell wipe the key shards that the old ones left in a `key_dir` on their host.
+
+### Changing size
+
+| Command | Does |
+| --- | --- |
+| `node add SITE CELL NEW` | Adds nodes to a cell, up to 16. They take their share of new shards and of the index, and [relieve disks that are nearly full](../docs/storage.md#when-disks-fill-unevenly). Spread them over the racks. |
+| `node remove NODE...` | Moves the nodes' shards to the rest of their cells, and only then drops them. Refused if a cell would have fewer than 8, or fewer than 12 while it holds [wide packs](../docs/storage.md#wide-packs). |
+| `node replace NODE NEW` | Both at once. The old node may be dead. If it runs, it takes new shards while too few others do. |
+| `cell add NEW` | Adds a cell at each site. Once both halves run, it takes its share of new packs, and if it becomes a [catalog cell](../docs/scale.md#when-the-number-grows), of new sources and the index. Until then cleanup and `check` wait for it, so if a host of it never starts, use `node replace` or `cell replace`. `audit` leaves it out while it serves nothing. |
+
+The secrets file must be writable, since the new folders are noted in it first. The command refuses a folder that overlaps an existing node's. It also refuses a host that has a node which this copy of `secrets.json` does not list, so use the newest copy. If you have swapped a failed disk for an empty one at the same path, just start its node again.
+
+Stored shards move to a new node only from cellmates that are nearly full, down or leaving. Nothing moves to a new cell, and a cell cannot be removed. A source stays in the cell that has its backups.
+
+If the rest of its cell has no room for a removed node's shards, it stays, and `status` shows how many it still has.
+Nodes that are added to a full cell give room only once [shards have moved to them](../docs/storage.md#when-disks-fill-unevenly), unless they are six or more.
+
+Nothing is called lost while a node that may hold it is only silent. If hosts are gone for good, replace their nodes. If those then stay `leaving` with shards that
+do not move, run `lockvault node remove NODE... --accept-loss`. A running node also stays `leaving` while it has shards of a lost key, so stop it before you run that. The command is refused for a node that runs or is not leaving, and goes into the audit trail. Destroy their disks if they turn up: no erasure reaches them.
+
+Each new disk takes the first port from the file's `port` that no other node has on its host. Two commands on the same secrets file wait for each other, using an empty `.secrets.json.lock` beside it.
+Once the shape has changed, the original plan can no longer make configs. `--wait` shows progress until the cluster is healthy, and interrupting it changes nothing. Replacing a cell or a site asks first, unless given `--yes`.
+
+Clients are upgraded after the nodes, because a node refuses a request that it does not fully know, with exit 5.
+`upgrade finish` changes nothing while a node is down (exit 5) or still runs the old release (exit 1), and names those nodes. Run it with the new release, since the old one cannot tell that no node has been restarted.

@@ -48,3 +48,27 @@ Nothing can tell a copy of the folder from the folder. With the flag, all of 0.7
 ## A wrong guess
 
 The first test of the faster erasure took ten seconds, which looked like the wait for the old nodes. It was the new site outlasting the leases of earlier restores.
+
+## The exact rules
+
+[The runbook](../docs/runbook.md#the-tiebreaker) has what an operator acts on. These are the fine cases, as of 0.8.0.
+
+- `init --tiebreaker FOLDER` chooses a new cluster's. Without that flag it is on the machine that ran `init`, and an upgraded cluster has none. `status` warns of both, until an administrator runs `set` with both sites up.
+- The folder must exist, and every administrator who may replace a site must be able to write in it. Clusters may share one.
+- There must be only one of it. Do not synchronize it between machines, and never restore it from a backup: run `set --old-is-lost` instead.
+- Run `check` with each rehearsal, on the machine that you would use on the day. A machine that mounts the folder elsewhere gives its own path: to `check`, to `set --old`, or to `site replace --tiebreaker`.
+
+If the tiebreaker is lost or unset, or has a claim that cannot be ended, add `--without-tiebreaker`. First make sure that the other site will not run on, since nothing else then prevents [two clusters](../docs/runbook.md#two-clusters).
+That goes into the audit trail as `without-tiebreaker`, and leaves the cluster without one until you run `set` again. `--yes` and `--accept-loss` do not imply it. Below format level 4, no replacement claims a turn.
+
+### Two clusters
+
+Each site can be replaced through the other during a cut only with `--without-tiebreaker`, or below format level 4. There are then two clusters of one identity, and each takes backups that the other lacks.
+
+The nodes of cell 0 keep asking the nodes that they replaced. Within 30 s of the link's return, both clusters say so in `status`. They go on taking backups, but erase, redact and expire nothing, and commit no parked backup.
+After a replacement without the tiebreaker, each removal also asks those nodes itself, and waits up to a second for them.
+The ban lasts only while the other cluster answers, and a node that restarts asks only those that it replaced. So stop both of the other cluster's sites together.
+
+If only the two cells 0 were replaced, both clusters list the same other cells, and those serve just one of them once the cut has ended. That one must stay.
+The lines of `status` about the second cluster name a node of its own cell 0 at each site, and one of those is a node that its `cell replace` added.
+A client older than 0.7.0 moves to the cluster that stays, and rewrites its config. The other's machines do not move by themselves.
