@@ -100,3 +100,96 @@ The price is that such a credential needs that site's cell 0, and dies with that
 A name's revocation ended what was made before it, and a credential from the secrets file took that time from its maker's clock. Sending the administrator's clock with the revocation helped only if it was the same machine.
 Such a credential now has no time at all: it takes the least value that its name's revocations so far allow, or zero if the cluster does not answer, and each revocation raises that value.
 The price is that a revoked name cannot be given out again from the secrets file while the cluster is down, and that the listing shows no date for such credentials.
+
+## The exact rules
+
+[The manual](../docs/credentials.md) has what an operator acts on. These are the fine cases, as of 0.8.0.
+
+### Tokens and lists of names
+
+The `restore` role may also put a restore ahead of others with `--critical`. `--source` limits it only if the credential lacks the `source` role.
+With a site down, inviting and enrolling try for 10 seconds, and exit 5. `enrol` also reads the token from `LOCKVAULT_TOKEN`.
+
+A token lasts 7 days, or `--valid-for`, up to a year. It ends sooner once both sites have been restarted, together or in turn,
+because neither can then be sure that it is unused. Only each site's first cell, cell 0, matters for this. Nodes that restart one at a time do not count: see [lives](../docs/cells.md#lives).
+
+A token holds the cluster's addresses and
+authorities, and no secret of the cluster. A file that `invite` prints to becomes readable by its owner alone. If `enrol` fails or is interrupted, run it again: with the same
+token and path it carries on, or does nothing. After exit 5 the token is still unused. After exit 6 it may have been used, so repeat the command with the same `--config`. `enrol` overwrites another credential only if you give `--replace`.
+
+For a fleet, give a file with one name on each line, and hand each token to its machine. A spreadsheet's one
+column, with no heading, will do. Lines that start with `#` are skipped, and a second column or a repeated name is refused.
+If the first line has a space in it, it is refused as a heading. A line that looks like several names is refused too. If either really is one name, put it in double quotes.
+
+A credential for a pattern of sources names the source in each backup, and lists only those that match.
+`--max-lock 30d` limits the lock that a machine may ask for, and `--max-lock 0s` allows none. A backup that asks for more exits 8. Officers and policies can still lock its backups for longer.
+
+### Recovery credentials
+
+- It lists and restores one source: its own name, or `--source NAME`. Anything else exits 8.
+- It lasts 24 hours from its issue, or `--valid-for`, up to 7 days. That is the issuing site's run time, so no clock
+  bears on it. Its token lasts as long. It is not renewed.
+- Until the sites reach each other, only the issuing site accepts it. That site's cell 0 must have a leader.
+- It ends when the issuing site's cell 0 restarts or is replaced, since that may have forgotten a revocation. After a second power cut,
+  issue a new one and run `recover` again, which carries on where it stopped. Nodes that restart one at a time do not end it.
+- Its issue, enrolment, restores and revocation are in the audit trail.
+- `revoke --recovery` needs only the issuing site, and leaves the name's other credentials alone. With the other site out of reach, it exits 6 if that site is known to have a live one of the name, or if it has found only some that had ended. What a site issued while it was cut off is unknown to the other, so repeat it once both are up, or give a serial.
+
+Once both sites are up, invite the machine as usual. `enrol` replaces a recovery credential without `--replace`.
+
+### Revocations
+
+A credential is `expired` once its newest certificate, or its unused token, is. One that a release up to 0.4.0 issued shows that only after it has been renewed, or used by a person.
+
+Revoking a name also ends what was made under it with `--secrets`, and the first administrator, whose name is `admin`. The name
+can then be given out again. A credential cannot revoke itself, so make another administrator first.
+
+The [S3 keys](../docs/s3.md#keys) that a credential has issued end when it is revoked at both sites, and not while one site alone has suspended it. `--keep-s3-keys` spares them, as when you only replace a trusted person's credential.
+
+A credential made with `--secrets` is listed only once the cluster has met it. That is when it is made, if the cluster answers then. Otherwise it is
+at its first use, or at its first renewal if it has only the `source` role.
+
+Revoking a name that is not listed exits 4, since the name may be misspelt. Its message says that it still ends every unlisted credential of that name,
+whenever that was made. To give a revoked name out again with `--secrets`, the cluster must answer. While it does not, choose another name.
+
+A revocation is checked on each call, so it stops open connections too. The command exits 0 once it is in force on every
+node. One that was paused or cut off serves no client until most of its cell has shown it the revocations, and one outside the catalog cells asks a catalog cell at each call. If a catalog cell is out of reach, or most of its state folders are full, it exits 6 and names the cell: repeat it to finish.
+Until then the credential may still work there, but cannot erase or redact. The source's backups stay. Up to 20,000
+revocations are held at once. The revocation of a serial is dropped when that credential would have expired anyway. The revocation of a name stays at least as long, and then until its room is needed.
+
+### Renewal
+
+A client's certificate lasts 540 days. Once a third of that has passed, or up to 16 days later, the next command that exits 0 or 7
+replaces the key and certificate in the config. Its folder must be writable; its owner and mode stay. A file that got another credential while the command ran is left alone. An agent does it as it calls in. Programs call `Client.RenewIfDue`. The audit trail records it as `credential-renew`. A credential
+that is unused for a year may have to enrol again.
+
+The same commands, and `RenewIfDue`, write the cluster's nodes into the config once it lists one that has been replaced or removed.
+
+No machine's clock judges expiry. The cluster keeps its own date, which follows the clock but
+moves at most two days in a day, and stands still while either site is down or the first site's nodes keep restarting. A clock that is ten years
+wrong, on any or all machines, stops no backup or restore. A token ends by a node's clock or by the sites' run time, whichever is first, so no clock makes it last longer.
+
+A node's config holds a key, and a certificate for it from the cluster's root. With that key the node signs a working certificate, for a second key
+that is only ever in its memory. This too lasts 540 days by the cluster's date, and is replaced after a third of
+that and at each start. Renewal needs no restart, no write, no other node and no root key. An expired one opens no connection.
+
+| If | Then |
+| --- | --- |
+| A node was off past expiry, or has lost its disk | It learns the date from the first node that it dials, or that dials it, and renews in that handshake. |
+| The whole cluster was off for years | Its date stood still, so nothing has expired. |
+| Clocks are wrong, by any amount | Renewal comes up to twice as often, or later. Nothing is refused. |
+| A node is removed or replaced | Every node refuses it from then on, whatever certificate it shows. |
+| Both sites go back to disks over a year old | Clients that renewed since find the nodes' certificates expired. Use `credential issue --secrets` with a `secrets.json` as old as the disks. |
+
+Expiry limits what a leaked working key is worth. It does not help against a [stolen config](../docs/install.md#what-to-keep-safe), which has no end and holds the master secret: [replace both](../docs/master-secret.md#if-a-nodes-config-was-copied).
+
+### Sessions and authorities
+
+A client's first connection to a site makes a post-quantum key exchange. For up to 7 days, later ones [resume that session](../docs/formats/wire.md#resumed-sessions)
+at any node of the same site. Revocation and expiry apply to them as to any other. The keys that resume sessions are random and
+only in the memory of that site's nodes, so neither a disk nor the master secret opens recorded traffic. After a whole site has
+restarted, each client makes a full handshake again. Someone who has read a node's memory, or used its config, can pose as a node of
+that site to resuming clients until that node is removed or replaced. That ends every session, as soon as its client has the new map.
+
+The cluster's two authorities are valid until the year 9999, so there is no end to prepare for, and an erasure
+receipt can be checked for as long as it is kept. Their keys stay, but after a [change of the master secret](../docs/master-secret.md) their signature alone lets nobody in.

@@ -69,3 +69,14 @@ with the unit's command, user and state folder, but without its sandbox. The tim
 They took 470 s of the 600 that `go test` gives a package. Sharing clusters would have let one test's faults reach another, and a longer
 limit cannot be set from inside a package. So they are five packages round one harness, each running one cluster at a time on a small machine.
 As a user without root, on two cores of a loaded machine, they took 132 to 201 s each.
+
+## The exact rules
+
+[The manual](../docs/install.md) has what an operator acts on. These are the fine cases, as of 0.8.0.
+
+- Removing the package stops the nodes, and leaves their configs, their data and the user. A purge also disables the timer.
+- The client package takes under 30 MB. It lacks `lockvault-s3` and the commands `init`, `credential`, `dashboard`, `node`, `cell`, `site`, `tiebreaker`, `secret`, `demo`, `dev` and `bench`.
+- The timer also tries again if a backup has got no further for six hours. After exits 2, 4, 7 and 8 it waits for the next night, since a person must mend those. It always leaves out `/etc/lockvault` and `/run/credentials`.
+- `init` spreads each cell over as many racks and hosts as there are, and warns of one that holds more than two of a cell's nodes. With six racks or more it makes cells of twelve. Its default tiebreaker is `~/.local/state/lockvault/tiebreaker`.
+- `node config SITE` may also write configs for nodes that have been removed. Those stop by themselves.
+- On btrfs a node turns copy-on-write off for its file of key shards. A node that already has keys on a refused file system goes on serving, and `status` warns of it. A node refuses to start while its shards are in a `key_dir` that its config no longer names.
