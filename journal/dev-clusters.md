@@ -40,3 +40,27 @@ no command could find it, and it would have come back after `dev down`. The lock
 
 A regular expression for host names, compiled at start, had nested counts that package `regexp` refuses. It compiled, passed vet, and made every
 command panic. `GODEBUG=inittrace=1` then showed a library for `/proc` costing each command 0.16 ms for one field. Both are now a few lines of plain code.
+
+## The exact rules
+
+[The manual](../docs/dev.md) has what a user acts on. These are the fine cases, as of 0.8.0.
+
+Commands may repeat and overlap, and each is in force when it returns. `start` does not wait for a node to catch up. With the link cut, `up` says so and returns once each site serves by itself.
+With `--eager-upkeep`, refsets become differences, and cleanup saves its marks, however small they are.
+
+A site gets the most cells of one size from
+8 to 16 nodes, or else the most that fit: 16 nodes make one cell a site, 64 make four, and
+1,000 make fifty of ten. Nodes run in order, so `east-0` to `east-7` are cell 0 of a cluster of 64.
+
+`orders.json` holds the faults in force. Only development nodes read it, and no network call can set one. A node keeps `nodes/NAME/presence` locked while it runs.
+
+Ports come from 12000 to 31999 and never change. `/tmp/lockvault-ports-UID/` records which
+cluster has which, so clusters that are down keep theirs until their folder is removed. Nodes whose
+folder is removed stop within five seconds.
+
+Nodes run as the package runs them: they [share the host's cores](../docs/scale.md#nodes-that-share-a-host), and their timers have the
+systemd unit's 2 ms of slack. They inherit the environment, so `GOMAXPROCS` and `GOGC` can be set on `up`.
+
+[Large clusters](../docs/scale.md) says what changes with more cells. One machine is one host, so up to 63 cells have a single catalog cell unless `--catalog-cells` asks for more.
+
+Tests and benchmarks in this repository use the same operations through package `internal/tools/dev`.

@@ -387,3 +387,69 @@ These are the longest backups on the one-core machines, with 48 clients and 20 m
   Such uploads are now [ended sooner](stalls-and-overload.md#uploads-whose-client-is-gone).
 
 At 50f4733, which has that fix, all eighteen seeds ran again: 1,008 faults and 959,060 requests, with no violation.
+
+## The method
+
+[The manual](../docs/testing.md#the-history-check) says how to run the check. This is what it does, as of 0.8.0.
+
+| Clients | What they do |
+| --- | --- |
+| 24 people | Back up folders and streams, with and without a cache. List, restore, lock, hold, release and erase anybody's backups, and run `gc`. |
+| 8 machines | Make small backups with their own credentials, which share chunks with short-lived ones. |
+| 2 crowds | Make eight small backups at one moment, so that they commit in groups and share new chunks. |
+| 3 officers | Open cases, hold sources, redact against rivals, and close a case while a backup that has read its file still runs. |
+| 1 large source | Saves a folder that fills several packs. |
+| 1 source of 8,000 files | Copies, changes and deletes files that share chunks, and half the time erases each backup once it has the next. Its commits survey and log only what differs. |
+| 1 source that is interrupted | Is killed or cancelled after it has stored a pack, and tries again at once or after the upload's timeout. |
+| 1 source of small packs | Drops files and brings old ones back, while cleanup thins and merges their packs. |
+| 1 source under a quota | Asks for its latest backup, and tries an empty one and one that is too large. |
+| 1 probe of cleanup | Erases the only backup of some data, runs `gc`, and saves that data again. |
+| 1 operator | Runs `check`, which must never report damage. |
+| 1 source under a policy | Is thinned within seconds, and has each day's first backup locked. |
+| 1 held source | Makes backups that only a hold on the source keeps, through every fault. |
+| 2 stewards | Turn quotas, holds on sources, credentials and policies on and off, and look at each by its listing and by what it forbids. |
+| 1 source that outlives its policy | Makes backups just after the removal of a policy that would expire them. |
+| 3 witnesses | Save chunks that are stored already, during each severe fault and just after it. |
+| 1 credential for each role | Does its job, and asks for the others'. The administrator issues and revokes credentials, some while their clients are connected. |
+
+One round in six, a client's network holds up to four of its calls, and delivers each up to 8 seconds late. So every kind of change has late copies.
+
+| Flag | Does |
+| --- | --- |
+| `--faults N`, `--seed N` | How many faults, and which. A seed fixes the faults and the clients' choices, but not how they interleave. |
+| `--only TEXT` | Deals only the faults with that in their names. |
+| `--clients N`, `--machines N` | How many people, and how many machines. |
+| `--no-growth` | Never adds a cell. Otherwise one fault in a run does. |
+| `--routine-cleanup` | Never runs `gc` during the load, and has cleanup start by itself every second. Only then does it spare what interrupted backups wrote. |
+| `--nodes N`, `--dir FOLDER` | 32 nodes make two cells a site. A folder keeps the cluster and its logs. |
+| `--config FILE --for DUR` | Loads any cluster and deals no faults: cause them yourself, and mend them in time. The credential needs every role and `--source '*'`. It leaves seven-year locks, credentials, cases, a hold, a quota and, if `policy-delay` is a minute or less, a policy behind. |
+| `--record FILE`, `--check FILE` | Writes the record as JSON lines; checks one again, even one that was cut short. |
+
+| Faults | They are |
+| --- | --- |
+| Mild: clients should see no error | A node, a leader or an entry node killed or paused; an entry node emptied or stuttering, or killed at both sites; a node starved, or frozen again and again; two nodes of a cell killed; clocks up to ten years wrong; one or two disks emptied or rotted; one rolled back; a node replaced. |
+| Severe | A site killed or paused; a cell killed; everything killed, also with a disk rolled back; leader after leader, or entry node after entry node, killed; the link cut, cut one way or flapping; most or all of a cell emptied; most of a cell restarted; a whole cell rolled back, also while the other site is down, or then put forward again; most of one rolled back while the rest run, are paused or are down; a cell and its twin started with their disks unmounted; a cell added; a cell or a site replaced, after which a surviving cell is emptied or rolled back to before that; several faults at once. |
+
+| Check | How |
+| --- | --- |
+| Each backup's life | [Porcupine](https://github.com/anishathalye/porcupine) must find one order of its commit, locks, holds, erasure and expiry that explains every answer and listing at both sites. A refused request takes no part; one with an unknown outcome may act at any later time. |
+| Bytes | Every restore matches what was saved, whole or of one folder, and none gives a byte after the erasure's acknowledgement. `diff` names just the files that changed. |
+| Two whole copies | The link is cut as a witness's backup is acknowledged, and each site must restore it. As soon as `status` is healthy after a fault of disks, the link is cut and two nodes of each cell are killed, and each site must restore every backup that it lists as committed. That is left out while it has taken a tenth of the run. |
+| Settings | Each look, then and in the end, agrees with the last change that was done, unless one has had exit 6. |
+| Bad backups | None that is empty or beyond its quota is taken. `latest` is never older than the last one that was saved. |
+| Space | After `gc`, no chunk of an erased backup can be found. In the end both sites hold as many chunks and bytes. |
+| Time | No lock or retention ends before its length has passed on the checker's monotonic clock. |
+| Redaction | A copy has a life of its own, and restores without the path. Each listing has exactly one of a backup and its copies, and never goes back. Only one request that removes a backup succeeds. |
+| Cases | Once a case is closed, no backup that began earlier is seen with its file. Cases are not forgotten, reopened or closed unasked. Nothing is erased, redacted or expired under a hold on its source. |
+| Policies | No backup goes before its time, nor a source's first or newest. A policy's lock holds, and in the end it has locked and expired all that it should. |
+| Audit | Every erasure's receipt has both signatures, and either site gives it again in the end. The trail has each change, expiry and restore, and each refusal for a lock or a hold. A cell that loses its log may take [a restore or a refusal](../docs/promises.md#what-is-not-covered) with it, if that ran during the fault, or had waited 1.5 s for the twin just before. |
+| Access | A machine can neither erase its backup nor read another's. No role does another's job. In the end both sites refuse every revoked credential, on new, open and resumed connections. A site that is alone issues a recovery credential, which restores its own source and no other. |
+| The end | The cluster heals, both sites list the same, what is due has expired, `check --read-data` and `audit verify` pass, and each site answers for every backup with the other killed. No node has panicked. |
+
+Errors during mild faults are counted as needless, and stalls are reported. Neither fails the check, since an
+overloaded machine causes both. In the [simulation](simulation.md#wider-kinds-of-fault), where time is exact, such an error fails.
+
+These promises are left to the other tests: what is read from and written to real file systems, exit 7, the `shrunk` mark, a quota's sum over several backups,
+full disks, that each chunk is kept once, that dead bytes and key shards leave the disks, how soon a revocation acts, certificates' renewal, a policy's longer periods,
+`audit verify --since`, the demotion of slow nodes, credentials made with `--secrets`, backups after data is lost at both sites, and the command line.
+How long restores and cleanup take is for the benchmarks. A killed process keeps its unsynced writes, so power loss needs `--config` and machines of their own.

@@ -88,3 +88,35 @@ No policy expires a backup that is saved once. Give it `--keep`, or it stays unt
 A repeat extends the first backup's `--keep` and `--lock` where it asks for more, and leaves its labels. After exit 6, repeat it again.
 A repeat without `--keep` keeps the backup until it is erased. If it was first saved with neither flag, it stays for the repeat's `--keep`, and then as the policies say.
 When the quota or the cluster is full, the client compares the bytes itself, which the audit trail shows as a restore.
+
+## The recipe for PostgreSQL
+
+These are the reasons and fine cases of [the manual's recipe](../docs/postgresql.md), as of 0.8.0.
+
+- **`--once`** accepts the same segment again, as after a crash, and [refuses other bytes](../docs/backup.md#saving-a-name-once) under its name.
+- **`--keep`** exempts each segment from all [policies](../docs/retention.md), which would thin the WAL and so leave gaps. Make it two days longer than you want to reach back.
+  A moment needs a base backup that is older than it, and younger than the oldest segment. So their policy must keep one for each of the last 37 days.
+  It may thin older ones, since each holds the WAL that it needs to start.
+- **The `.backup` files** are left out, since no recovery reads them.
+- **`recovery_target_timeline = current`** keeps a recovery on its base backup's timeline. Each recovery starts a new one, and PostgreSQL by itself follows the newest.
+  A second try, to a later moment, would then stop at the first one's moment with no error.
+- **`wal-fetch`** says that the WAL ends only if it finds no later segment of that timeline, no `.partial` one, and no timeline that descends from it and has segments or left it later.
+  With `--all` it stops the recovery for any later timeline that has segments, descendant or not. With or without that flag, it stops for a later timeline whose `.history` file has expired.
+  Without `--all` it passes over the timelines of a recovery to an earlier moment, so that a second try can go further. To judge this it reads
+  the names of all the source's backups, so the last steps of a recovery take longer than the others. Segments that are missing from the very end leave no such trace.
+  A missing `.history` file is a gap while the source has segments of that timeline or a later one, and segments of an earlier timeline from before those.
+  It is none if the server has that file in `pg_wal`, as the base backups of that timeline do.
+
+`psql` is there to hold a temporary replication slot while `pg_basebackup` runs. The slot keeps a busy server from recycling
+the WAL that the base backup needs, and it goes away however the command ends. The `\copy` copies nothing: it runs
+`pg_basebackup`, and fails if that does. Leave room in `pg_wal` for all the WAL that is written meanwhile.
+
+PostgreSQL takes an exit of 1 from `restore_command` to mean that the WAL ends there, and goes live. The last words of that command give 1 only
+for exit 4 of `wal-fetch`. Any other failure stops the server, and you can start it again to go on.
+PostgreSQL takes any exit of `archive_command` but 0 for a failure, and that includes 9.
+
+`--end-at-branch` also replays the `.partial` segment that a standby archived. PostgreSQL reads ahead, which is why a moment just before a failover may need it.
+Without a `.history` file, PostgreSQL would overlook a later timeline, or use its number again. A name has two contents if two servers archived it, one of them without `--once`.
+
+To recover meanwhile, add `--parked` after `wal-fetch` in `restore_command`. Without it the recovery stops with an error at the first parked segment, and does not go live.
+If the site that has those segments stops answering midway, the recovery stops with an error too. But if it is silent from before its first parked segment, and the other site has no later one, nothing shows that they exist, and the recovery goes live without them.

@@ -168,3 +168,120 @@ Spin's exhaustive runs with a group have 28.1 million states, and 31.2 million w
 
 Two gaps lay outside what the simulation models. Both are closed: an upload's reads of an erased parent
 ([upload-protocol.md](upload-protocol.md)), and the shards of earlier secrets ([key-slots.md](key-slots.md)).
+
+## The method
+
+[The manual](../docs/simulation.md) says how to run these tests. This is what they do, as of 0.8.0.
+
+| Test | Runs | Faults |
+| --- | --- | --- |
+| `internal/tools/sim` | Whole nodes, in one or two cells at each site, under the clients of the [history check](../docs/testing.md#the-history-check) | Lost and late calls; late and repeated commands; lagging replicas; power cuts on a node or a site; one-way cuts; wrong clocks; a site on old disks; and the [wider kinds](simulation.md#wider-kinds-of-fault) |
+| `internal/log/cell` | One cell's Raft log, disk and store, on 6 to 10 nodes | Crashes that drop unsynced writes; rolled-back, empty and rotten disks; any number of disks put back and forward; partitions; lost, late and repeated calls |
+| `internal/node/tests` | Whole nodes, with TLS between them, and the client library | Power loss on a node, a site and everything, which drops all or some unsynced writes; disks that return with other changes to the map and the cases |
+
+A seed draws a plan, and plays 12 seconds of faults. Two runs in three have six clients that make and erase small backups, cleanup that never rests,
+and at times an officer who closes cases over running backups. The others have the history check's people and machines, and four of its specialists.
+
+The history check judges all that the clients were told, and makes its final demands. The simulation also looks inside both sites,
+ten times a second and at each acknowledgement:
+
+| Promise | Check from inside |
+| --- | --- |
+| Saved means saved twice | Both sites have an acknowledged backup. Four nodes at each have shards of a confirmed backup's key; on old disks, once `status` is healthy. |
+| Locks hold | No lock's date goes back. |
+| Erased means gone | At the acknowledgement no site lists the backup or can read its key, and no restore has a lease. A removed backup never returns. |
+| Cleanup is safe | No site reclaims a chunk of a backup, or of an open upload's parents or checkpoints. |
+| Listings agree | What one site lists as committed, the other lists, with the same manifest and refset. In the end all of a cell's nodes have the same state. |
+| A refusal is final | A refused command changes no state. |
+| Work resumes | No node stops or panics. After the faults, of eight small backups at once, only the four that are over their quota fail. Then no upload or intent is left, nor a stray secret that a log has heard of, and cleanup keeps exactly the chunks that backups reach. Each cell's sums are those of its records. In odd seeds the daily check runs every few seconds, and must end once more. |
+
+With `-v`, a run prints how often each thing happened. From 500 seeds on, it fails if one of these never did:
+
+- A group's node dies before and after each of its eight steps.
+- The link is cut at a group's join and at its decision.
+- A parent is removed before the opening, and between that and the commit.
+- The epoch moves, or the group is ended, before its commit.
+- A reply is lost: to a client, to a node, or from the log.
+- The log refuses one member of a group.
+- A site goes back to old disks.
+
+`TestPlantedBugsAreCaught` plants a bug for each of the five promises and nine against the rules of groups, and demands that the right
+check fires. A bug alters calls or commands on their way, so the product has no switch for it. `go test ./...` plants two of them.
+
+### Wider kinds of fault
+
+`-kind` adds one of these to a seed's faults. It also takes a list, or `all`.
+
+| Kind | Fault |
+| --- | --- |
+| `mild` | Only this: one node at a time crashes or is paused. No client may get an error, and no backup may take over 2 seconds. |
+| `cuts` | Links are cut inside a cell and between cells, also one way, while stewards change quotas, holds, credentials and policies. |
+| `late` | Every client's calls may be held up, as those stewards and others make every kind of change. |
+| `short` | A cell, or part of one, is switched off while backups are made. If three nodes are off and a fourth restarts, one comes back after 30 s. |
+| `slow` | A node or two of a cell are up to 0.9 s late with each call and answer, among the ordinary faults. |
+| `split` | Up to five nodes of a cell are paused, cut off from their site, or restarted together, again and again. |
+| `some` | Two to eight disks of each cell of a site come back old or empty. The other nodes run on, restart, or are paused or down until later. One time in three the state folders are lost too. |
+| `alone` | The same with the state folders kept, while the twin has no power or the link is cut. |
+| `forward` | `some` again and again, with disks of any date, even from histories that the cell has left. |
+| `keys` | The same, with a `key_dir` that never goes back. |
+| `turns` | `some` at each site in turn. |
+| `unmounted` | A cell starts at both sites with empty data folders and its `key_dir`, and later gets its own again. |
+| `reshape` | Cells are added and nodes replaced, dead or alive, under the ordinary faults. |
+| `regrow` | The same in a calm, and then `some` with disks that may be from before. |
+| `replace` | A cell or a site is destroyed and replaced. |
+| `away` | The link is cut or a site is switched off, again and again, while more clients park backups and hold them. In the end both sites must list, hold and restore all that was acknowledged. |
+| `trees` | The ordinary faults in two catalog cells, with clients whose trees have several nodes. Most have a cache, and so save only what has changed. |
+
+Any other kind than `mild` and `away` can end in `+park`, as in `some+park` or `all+park`. The link is then cut for a few seconds first, and clients park backups and hold them throughout.
+What one site took alone may be missing or damaged only if that very site has since lost more than two disks of a cell. An officer then erases what is damaged, as [the manual says](../docs/site-away.md#a-damaged-one).
+
+One seed in four of the kinds from `split` on has those stewards too. Those that lose disks or a cell also make the history check's two demands for [whole copies](history-check.md#the-method) in mid-storm.
+`go test ./...` runs one seed each of `cuts`, `forward`, `mild`, `short`, `some`, `split` and `turns`.
+
+### What is real
+
+Nodes are put together by `node.RunOn`, as in the product, with Raft, Pebble and every service. Clients are the public library, over TLS.
+No step of a protocol is restated. These parts are stood in for, through `node.Rig` and `node.Host`:
+
+| Part | In the simulation |
+| --- | --- |
+| Calls between nodes | They go straight to the other node's server, with no TLS, frames or pings. |
+| Peers' health | A node counts as down once a call to it has failed and it is out of reach. None is demoted as slow. |
+| Disks | They are in memory, take no time, and lose unsynced blocks at a crash. |
+
+### Limits
+
+- The looks from inside can miss a state that lasts under a tenth of a second.
+- Backups are small, so refsets seldom travel in parts. There are no rotten disks. The history check has those, on real processes.
+- A site that has lost its high-water marks has its twin in reach.
+- A paused node's calls are held, but its timers run.
+- Nodes do not tell each other of a silent one. About one seed in 60 of `mild` fails with a stall of just over 2 seconds, perhaps for that reason.
+
+### The model of cleanup
+
+[models/sweep.pml](../models/sweep.pml) has one slot, two writers, a lagging replica and five cycles, at one site. One writer can be a group,
+which may claim the slot or register its pack before it opens. [Spin](https://spinroot.com) tries every order, and finds that no slot is
+reclaimed while a backup needs it. The script also drops each rule in turn, and demands that Spin then finds an order that breaks it.
+
+```sh
+models/check   # needs spin and gcc, several minutes and several GB of memory
+```
+
+| Switch | The rule that it drops |
+| --- | --- |
+| `PARENT_NOT_HELD` | R3: an open upload keeps its parent as a root. |
+| `HOMES_PIN_TRUSTED` | R3: each site pins the parent for itself, and what it does not pin is claimed. |
+| `NO_FINAL_CLAIM` | R4: a ref that was granted under an older epoch is claimed again. |
+| `FENCED_MAY_COMMIT` | R7: an upload that has timed out cannot commit. |
+| `NO_DRAIN` | R9: marking waits for the uploads of older epochs. |
+| `ANY_REPLICA_ANSWERS`, `NO_RESCUE` | R10: a claim waits for its epoch's cycle, and rescues a condemned slot through the log. |
+| `SWEEP_REPEATS` | R11: a cycle changes a pack once. |
+| `RENEW_IN_ONE_STEP` | R12: no claim under the old epoch is left out of the checkpoint that ends it. |
+| `GUESS_TRUSTED` | A group's claim under a guessed epoch counts only if the guess was no lower than the group's epoch. |
+| `PACK_TRUSTED` | A pack that was registered before the group's epoch is claimed. |
+| `PARENT_AS_READ` | The opening chooses the parent. The one that the client read may have gone since. |
+| `GROUP_PINS_NOTHING` | An open group keeps its members' parents as roots. |
+| `ENDS_BEFORE_DECISION` | The twin ends a group only in the entry that adds its members. |
+
+The model leaves out old disks, and the roots that only spare more chunks, such as those of interrupted backups.
+It is separate from the code, and nothing checks that the two agree. The tests do not need it.

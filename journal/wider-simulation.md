@@ -1,7 +1,7 @@
 # The wider simulation
 
 The simulation put back whole sites only, once, and never put a disk forward again. So it passed on a release in which [one running node vouched for an old cell](bugs/D2-running-node-vouched.md),
-and [an abandoned history was let back in](bugs/D3-abandoned-history.md). It now has [wider kinds of fault](../docs/simulation.md#wider-kinds-of-fault).
+and [an abandoned history was let back in](bugs/D3-abandoned-history.md). It now has [wider kinds of fault](simulation.md#wider-kinds-of-fault).
 
 On the code before those fixes, 170 seeds of `some` broke a promise 17 times. In most a node never rejoined (D3). In seed 71 a cell with a paused node never compared itself, and lacked a committed backup (D2).
 
