@@ -107,7 +107,6 @@ The price is that a revoked name cannot be given out again from the secrets file
 
 ### Tokens and lists of names
 
-The `restore` role may also put a restore ahead of others with `--critical`. `--source` limits it only if the credential lacks the `source` role.
 With a site down, inviting and enrolling try for 10 seconds, and exit 5. `enrol` also reads the token from `LOCKVAULT_TOKEN`.
 
 A token lasts 7 days, or `--valid-for`, up to a year. It ends sooner once both sites have been restarted, together or in turn,
