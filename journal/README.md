@@ -116,7 +116,7 @@ the design moves on, so it may describe code that has gone. The last column says
 | [Sums, and the cost of a new disk](sums.md) | The state machines keep digests of ranges and counts of keys. A new disk costs a quarter of what it did, and missed a fifth. | |
 | [A report that skips old backups](abridged-report.md) | Nodes list a few of each job's old backups and count the rest, from summaries that are checked against the sums. | |
 | [Refills of the index](index-refills.md) | A few late records made whole sites publish their packs again. They are now sent again first. | |
-| [The index's upkeep](index-journal.md) | Kept digests, a journal and a paced cursor replace the scans. A refill begins with critical backups. Reclaiming costs half, and misses its aim. | |
+| [The index's upkeep](index-journal.md) | Kept digests, a journal and a paced cursor replace the scans. A refill begins with critical backups. No erased name outstays its deadline. Reclaiming costs about a third, and misses its aim. | |
 | [A sweep of two billion chunks](two-billion-chunks.md) | The fill got to a quarter. That was swept in 96 s with a host lost and no backup failed, but the p99 far more than doubled. | |
 | [One store](one-store.md) | The cell's layers hold the index too, and a large store is checked after it opens. | |
 

@@ -105,6 +105,23 @@ I had expected the pass to cost 180 ns a step, as in a store of two files. Throu
 The gain needs many drops at once. At the sizing page's size a night's drops are under one entry in 100, and each stays one read of flash.
 To go lower, a drop must not read. That needs the ref in the key, and counts and digests that may drift until the patrol mends them. It was not built.
 
+### Merging when idle, and waiting for a lone node
+
+Two changes followed from that. The store's last flushes are merged once it is idle, if they are a quarter of it or more. And the only silent node of a cell gets a second for each 2 MiB that it has, up to ten minutes, before its shards are rebuilt.
+These runs had three cores of the busy machine. The earlier build was not run again, and the two changes were not measured apart.
+
+| | Before, 1 million | Before, 10 million | Now, 1 million | Now, 10 million |
+| --- | --- | --- | --- | --- |
+| A missed minute, CPU seconds | 4.2 | 44 | 3.5 | 4.2 |
+| Reclaiming half, µs a chunk | 20 | 39 | 22 | 27, 28 |
+
+**The missed minute meets its aim, at 1.2 times.** Only the repair is saved, and only if the node is back in time, which at 10 million is 68 s. The merge is done sooner and counts towards the fill, which cost 29 and 32 µs a chunk, against 28 to 39 before.
+A fixed wait of ten minutes would have delayed small repairs that take seconds. A slow start of the repair would have gained nothing for an absence of over a minute.
+
+**Reclaiming still misses 20 µs.** Of 28 in a profile, 12 apply the drops, with 7 of those in the passes over the entries. The compaction that follows takes 8, and the flush, the calls and the packs' tables most of the rest.
+So the merge made the passes only a little cheaper, and most of its gain is that the sweep no longer pays for the fill's compaction. Drops that do not read would just reach the aim, and need the ref in the key.
+One pass that writes the survivors straight into new files would save the compaction's second reading, but only when over a tenth goes at once, which at the sizing page's size never happens. Neither was built.
+
 ### A wrong turn
 
 Saving the cursor and the mark of checked changes at once made a tiny flush each time. Pebble counts those towards a compaction like any other. They now wait for the next flush, or the next hour.
