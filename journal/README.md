@@ -140,6 +140,7 @@ the design moves on, so it may describe code that has gone. The last column says
 | [Stalls and overload](stalls-and-overload.md) | Nodes ping a silent one side by side, and repair gives way to clients. | |
 | [Slow nodes](slow-nodes.md) | Ordinary calls show a suspect, which its cellmates then probe. Half must agree. | Its probes, by [slowness as routing](slowness-as-routing.md) |
 | [Slowness as routing](slowness-as-routing.md) | One watch of the whole cell finds starved and freezing nodes too. Spares are rationed, and seats stay. | |
+| [Demotion on noisy hosts](noisy-hosts.md) | Probes have a budget, a demotion hangs up on nobody and moves no seat, and a late call leaves rather than races. | |
 | [Floods of handshakes](floods.md) | A starved client does not take its own delay for a node's silence. | |
 | [A thousand nodes](thousand-nodes.md) | Convoys and a lazy log for large clusters. The night missed its aim. | Wholly, by [catalog cells](catalog-cells.md) |
 | [Jobs](jobs.md) | Agents call at a pace that the nodes set, and their word is kept only in memory. | Its `job run`, by [requests for a run](requests-for-a-run.md); the parent of a second job, by [lines](lines.md#the-parent) |

@@ -81,3 +81,69 @@ The earlier proof had a cost that another trace showed: an idle node soon promis
 
 **Tried and dropped.** The transport asked last a node that had fallen silent twice, with no watch. [N78](bugs/N78-node-freezes-again-and-again.md)'s test then passed in four runs of six. In the one failure that was traced,
 the whole cell stood still, most likely behind a freezing leader. Freezes of 0.3 s are below the transport's ticks, and anything finer would be a second watch.
+
+**Two mistakes.** Without the hang-up, a backup at a frozen node waited until another node was far quicker, and N78's ordinary test failed in 8 runs of 25. A cellmate now tells the client of the demotion, and 64 runs of 64 passed.
+And a call that was cancelled could still be writing bytes that its caller had begun to use again, which a tester (a model) found by reading. Such a connection is now closed.
+
+## Every fault again
+
+These are 42e7afc5, three runs each, with 256 at once on five cores of an idle machine, beside five other such clusters. The seeds differed. The aims are a p99 within twice the healthy night's, a slowest backup of 1.5 s, and 85% of the throughput.
+No backup failed. **Listings and restores were not compared.**
+
+| Fault | p99, times | Slowest, s | Throughput, % |
+| --- | --- | --- | --- |
+| None | 1.0 to 1.2 | 0.65 | 91 to 100 |
+| Starved: no role, or the hub | 1.0 to 1.3 | 0.74 | 88 to 96 |
+| Starved leader | 1.3 to 1.5 | 0.77 | 87 to 95 |
+| Starved entry node | 1.5 to 1.7 | 1.25 | 94 to 96 |
+| Starved host, with two nodes | 1.6, **2.6, 2.3** | 1.04, **1.68**, 1.26 | 88 to 90 |
+| Freezing: no role, or the leader | 1.1 to 1.9 | 0.83 | 86 to 108 |
+| Freezing entry node | 1.6 to 1.9 | 1.36 | 89, **83**, 92 |
+| A disk that is slow, or stalls | 1.0 to 1.3 | 0.84 | 90 to 108 |
+| Killed: leader, entry node or hub | 1.0 to 1.2 | 0.65 | 88 to 114 |
+| Paused: leader or hub | 1.4 to 1.7 | 0.86 | 86 to 99 |
+| Paused entry node | 1.8, **2.3, 2.2** | 1.15 | 86, 86, **82** |
+| Four times the clients | 2.7 to 3.2 | 1.86 | 117 to 154 |
+| None, with 2,048 at once on 32 cores | 1.2 to 1.3 | 0.74 | 86 to 88 |
+| A starved entry node, likewise | **2.6, 2.8, 2.5** | **1.69**, 1.24, 1.31 | **64, 69, 72** |
+
+That machine had no packet filter. The cases that need one ran on five cores of a busy machine, the first time beside a compiler.
+
+| Fault | p99, times | Slowest, s | Throughput, % |
+| --- | --- | --- | --- |
+| An entry node at 4 Mbit/s | **2.7, 2.1, 2.8** | 1.42, **1.91, 1.79** | **78**, 94, **81** |
+| 5% loss: entry node | 1.0, **3.1**, 2.0 | **1.72**, 1.36, 1.21 | 94, **77, 79** |
+| 5% loss: no role | 0.8 to 1.4 | 0.90 | 107, **82**, 93 |
+| The twin's receiver: starved, killed or paused, two runs each | 1.1 to 1.5 | **1.55** when killed, else 1.26 | 86 to 101 |
+| 20 Mbit/s between the sites, two runs | **2.9, 5.7** | **2.31, 2.72** | **55, 43** |
+
+**What bounds the misses.**
+
+- **An entry node, with 256 at once.** Single backups were traced at a starved one. The slowest 1% are those that it held when it fell ill. The verdict takes 0.45 s, and they then make a whole backup elsewhere, so they take two healthy backups and a half.
+- **A narrow entry node.** In a trace, every group of its site stood still for 0.4 s at the hub, which waited for that node's part of the index. Its own backups then left, with their packs published and not stored: 27, 225 and **806** duplicates.
+- **A lossy entry node** passes its probes, and was not demoted in any run. No backup of it was traced.
+- **A starved host.** By reading, its second node is the stand-in of its first, so a client is refused twice.
+- **A starved entry node with 2,048 at once** is no better than before, and was not traced. By arithmetic, the verdict and the last clients' 0.4 s at its handshake are a quarter of a night of 3 s. A night with no fault loses 12 to 14% too.
+- **A thin link.** At 5 Mbit/s, 4,096 clients had 93% of the goodput of 256, in one run of 10,400 backups each. They sent 7 and 15% more bytes. About 2,700 opened a stand-in upload and ended it, which most likely is that excess.
+  The trace also showed 25 questions about promises for each backup. Their pauses now grow faster, and that run was not repeated.
+- **Duplicates.** Third nights with no fault left 10, 24 and 36, and 0, 0 and 33 with 2,048 at once. With a starved entry node they left 12 to 32, and 10, 10 and **743**.
+  By reading, two groups that miss the same chunk within one crossing of the link both store it, since a pack is stored while it is published. Publishing first would add that crossing to every group, and was not tried.
+- **A healthy night** of 5,200 backups was not compared with the watch off. The budget bounds a node's probes to 48 rounds and then one in 2 s.
+
+## Other loads
+
+Four sources with trees of 2,000 files, two with 32 MiB of new data and two restores of 32 MiB ran side by side through the command line, again and again. Each row is one run, with the slowest of each kind before and after the fault, in seconds.
+Every restore was compared, and none failed.
+
+| The fault of an entry node | Trees | Large backups | Restores |
+| --- | --- | --- | --- |
+| Starved | 0.56, 0.71 | 0.70, 0.70 | 0.48, 0.44 |
+| Freezing | 0.67, 0.97 | 0.99, 1.02 | 0.55, 0.89 |
+| Its disk stands still for 0.4 s at a time | 0.94, 1.45 | 1.12, 0.99 | 0.70, 0.67 |
+| 20 Mbit/s, before large calls left | 0.56, 0.98 | 0.77, **6.90** | 0.60, 1.77 |
+| 20 Mbit/s | 0.49, 0.75 | 0.60, 1.84 | 0.43, 0.61 |
+
+With `bench night --rate 600`, backups arrive whatever became of the earlier ones. A freezing entry node took the p99 from 0.63 to 1.05 s, and a starved one gave 1.04 s. The slowest took 1.65 and 1.69 s, and listings and restores matched.
+Each is one run, and the night before the starved one was spoilt by other work.
+
+The storm of 200 restores was not run under these faults.

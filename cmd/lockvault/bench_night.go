@@ -44,7 +44,7 @@ Given a config it uses that cluster, and leaves backups there that are locked fo
 	cmd.Flags().Float64Var(&options.Scale, "scale", 1, "multiplies the number of machines")
 	cmd.Flags().IntVar(&options.AtOnce, "at-once", 2048, "backups that run at the same time")
 	// Gains the queue that a real schedule builds at a slow node. Off, since it caps the throughput. Turn it on to measure the tail
-	// under a fault. See journal/slowness-as-routing.md.
+	// under a fault. See journal/noisy-hosts.md.
 	cmd.Flags().Float64Var(&options.Rate, "rate", 0, "after the first night, start so many backups a second, up to --at-once, and time each from when it was due")
 	cmd.Flags().IntVar(&options.Nights, "nights", night.Nights, "nights to play; the last takes the place of night 5")
 	everyFlag(cmd.Flags(), &options.Every)

@@ -19,6 +19,9 @@ The backup that took 6.4 s had begun before the second silence, probably at the 
 **Why neither was kept.** The first is not enough, and the second has a cost that is not bounded yet. By reading, the first also lets nodes disagree about the index's hub, since a node does not pass itself over, and racing backups could then store chunks twice.
 
 **Fix.** Probes no longer excuse a freeze, so the node is [demoted](../slowness-as-routing.md), and the slowest backup took 0.4 to 0.5 s in three runs.
-The patience still grows, which shows where the node cannot be demoted: with demotion off, three runs gave 0.9, 2.2 and 14 s. That takes two other slow nodes in its cell.
+The patience still grows, which shows where the node cannot be demoted: with demotion off, three runs gave 0.9, 2.2 and 14 s. That takes three other demoted nodes in its cell, or [noisy hosts](../noisy-hosts.md), where the verdict takes 10 to 20 s.
+
+A third slow node is now demoted too (`TestN78_AThirdNodeThatFallsIllIsDemotedToo`). Every write must then wait for one of the three. Beside two nodes that sent 0.1 s late,
+the slowest backup took under 2 s in 18 runs of 20, and 2.2 and 2.8 s in the others, so that scene is not kept as a test.
 
 **Tests.** `TestN78_ANodeThatFreezesAgainAndAgainStallsBackupsTwoSecondsAtMost`, and `TestKnownBug_N78_AFreezingNodeThatCannotBeDemotedStallsBackups` with demotion off.

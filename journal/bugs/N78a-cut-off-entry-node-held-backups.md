@@ -2,6 +2,7 @@
 
 Partly fixed. Repeats of its test under load then showed a stall of 4.1 s in one run of six. That was not traced, so the test is expected to fail again, with its workload and limit unchanged.
 Since [cells watch for slow nodes](../slowness-as-routing.md), 29 runs of 30 have taken 0.6 to 1.4 s. The other took 4.0 s, which is one wait for an election, and was not traced either.
+Since [late calls move](../noisy-hosts.md#moving-a-late-call), 22 runs of 22 have passed. That is too few to rule out one in thirty.
 
 **Found by** the recorded check.
 

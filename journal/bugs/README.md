@@ -310,7 +310,7 @@ A state that says "known limit" is in [the promises](../../docs/promises.md#know
 | V6 | [A site that refilled with three nodes down filled up for good](V6-narrowed-refill-never-finished.md) | Fixed |
 | V7 | [Status said that backups work while none could, or while dumps and images failed](V7-writable-while-backups-fail.md) | Fixed |
 | V9 | [The manual promised backups with any six of twelve nodes down](V9-manual-promised-six-of-twelve.md) | Fixed |
-| V10 | [Some faults stall backups for longer than the two seconds that are promised](V10-backups-stall-past-two-seconds.md) | Partly fixed |
+| V10 | [Some faults stall backups for longer than the two seconds that are promised](V10-backups-stall-past-two-seconds.md) | Fixed |
 | V12 | [In an outage the dashboard and the report left out holds and parked backups](V12-dashboard-says-none-in-an-outage.md) | Fixed |
 | Y2 | [Whoever had copied the secrets file kept their access for ever](Y2-master-secret-cannot-be-changed.md) | Fixed in 0.8.0 |
 | Y3 | [Without a quota, one machine can fill the cluster with locked data](Y3-no-default-quota.md) | Partly fixed in 0.8.0 |

@@ -1,6 +1,6 @@
 # V10: A node whose host starves it stalls backups
 
-Partly fixed. No backup fails.
+Fixed. No backup fails.
 
 **Found by** a night on 128 machines, of which one lost 58% of its processor time. V10 first named three other stalls too: [N78a](N78a-cut-off-entry-node-held-backups.md), which is fixed, [N78](N78-node-freezes-again-and-again.md) and [N31](N31-crowd-slows-other-sources.md).
 
@@ -14,4 +14,6 @@ Then the client moved the one request. It gave the first try of each call of a b
 
 **Fix.** A node that is late and gets less processor time than the busiest of its cell is [demoted](../slowness-as-routing.md), and no seat changes for it (`TestV10_AStarvedNodeIsPassedOverAndNoSeatChanges`). One that answers probes in time, or is the busiest, is not.
 
-**Test.** `TestKnownBug_V10_AStarvedEntryNodeIsNotPassedOver`. A queue for all the calls of one entry node stands in for its processor.
+Its backups leave it instead, once [the door times whole calls and a backup's calls count together](../noisy-hosts.md#moving-a-late-call).
+
+**Test.** `TestV10_BackupsLeaveAStarvedEntryNodeThatPassesItsProbes`, which passed 48 runs of 48. A queue for all the calls of one entry node stands in for its processor.
