@@ -40,10 +40,11 @@ func TestR17_ABackupThatGetsNoParentStillLearnsTheMounts(t *testing.T) {
 		falsify(c, 0, 0, everyShard...)
 		falsify(c, 1, 0, everyShard...)
 		require.Equal(t, [vault.Sites]int{1, 1}, c.Damaged(true))
-		for _, open := range []wire.Method[api.BeginRequest, api.BeginReply]{api.Hello, api.Begin} {
+		// Hello goes by the node's own replica, which is sure to have the mark only once Begin has been through the log.
+		for _, open := range []wire.Method[api.BeginRequest, api.BeginReply]{api.Begin, api.Hello} {
 			reply, err := open.Call(t.Context(), east, &api.BeginRequest{Source: "laptop"})
 			require.NoError(t, err)
-			require.Empty(t, reply.Parent)
+			require.Empty(t, reply.Parent, open.Name)
 			require.Equal(t, &api.Manifest{Coverage: &api.Coverage{Mounts: mounts}}, reply.ParentManifest, open.Name)
 		}
 	})
