@@ -20,6 +20,7 @@ and in the others for a tenth. With *stolen*, four nodes lose 55% for good, 25 m
 | | With records | 4 | 0 | 2,758 | 44 |
 | By turns, since the night before, 26,000 | Before | 8 | 6 | 9,883 | 27 |
 | | With records | 0 | 0 | 7 | 120 |
+| By turns, since the night before, 15,600 | With the budget | 0 | 0 | 632 | 20 |
 | Stolen, since the night before, 10,400 | With the budget | 0 | 0 | 82 | 0 |
 
 ## Telling noise from illness
@@ -114,8 +115,8 @@ That machine had no packet filter. The cases that need one ran on five cores of 
 | An entry node at 4 Mbit/s | **2.7, 2.1, 2.8** | 1.42, **1.91, 1.79** | **78**, 94, **81** |
 | 5% loss: entry node | 1.0, **3.1**, 2.0 | **1.72**, 1.36, 1.21 | 94, **77, 79** |
 | 5% loss: no role | 0.8 to 1.4 | 0.90 | 107, **82**, 93 |
-| The twin's receiver: starved, killed or paused, two runs each | 1.1 to 1.5 | **1.55** when killed, else 1.26 | 86 to 101 |
-| 20 Mbit/s between the sites, two runs | **2.9, 5.7** | **2.31, 2.72** | **55, 43** |
+| The twin's receiver: starved, killed or paused | 0.7 to 1.5 | **1.55** once, else 1.26 | 86 to 119 |
+| 20 Mbit/s between the sites | **2.9, 5.7, 4.9** | **2.31, 2.72, 2.34** | **55, 43, 39** |
 
 **What bounds the misses.**
 
