@@ -20,9 +20,10 @@ So few faults were dealt. The runs were on several commits, and none is the chec
 | 91011 | ba29cf0e | All faults, `--overlap 2` | 20 s | 30 | 12,397 | 2: 14 of 4,247 chunks twice |
 | 91012 | a92837e3 | 32 nodes, two catalog cells, all faults, `--overlap 2` | 20 s | 36 | 13,338 | 2: 32 of 2,830 chunks twice |
 | 91013 | 0.7.0 to 76f9156d | An upgrade host by host | 20 s | 12 | 5,287 | 0 |
+| 91014 | 86323608 | Slow nodes, leaders and entry nodes | **2 s** | 8 | 4,894 | 0 |
 
-No run lost a saved backup, broke a lock or a hold, or served wrong or erased bytes. The limit of 2 s was not judged after the changes to groups (4d83d00d) and to calls at demoted nodes (492d496d).
-The runs at 2 s had `--pace 8` or `10`, and left out the clients of large files, images and mounts, so that four cores had time to spare. A small backup usually took 0.3 to 0.6 s in them.
+No run lost a saved backup, broke a lock or a hold, or served wrong or erased bytes.
+The runs at 2 s had `--pace 8` or `10`, and left out some clients, such as those of images and mounts, so that four cores had time to spare. A small backup usually took 0.3 to 0.6 s in them.
 In the upgrades, each machine's backups, restores, agent and S3 endpoint now go to and fro between the releases. Before, all clients changed with `upgrade finish`, and endpoints never.
 
 ## What is written below level 4
