@@ -268,7 +268,7 @@ func TestNodesThatAreSlowByTurnsAreNotDemotedAndSeldomProbed(t *testing.T) {
 		}
 		require.Less(t, probes.Load(), int64(60*8*8), "one round a second")
 		worst.Store(int64(5 * time.Second))
-		time.Sleep(25 * time.Second)
+		time.Sleep(20 * time.Second)
 		for range 60 {
 			time.Sleep(time.Second)
 			require.True(t, nodes[2].Demoted(), "one that is far worse still is")
