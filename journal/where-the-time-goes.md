@@ -153,3 +153,72 @@ Then one running cluster of d6895fc2, whose demotion no longer hangs up, played 
 | In the kernel; the disk was busy | 19%; 18 to 20% | 24 to 25%; 30 to 36% |
 
 **Demotion still cost more than it gained.** Some node of every cell always lagged, so the probes and their syncs ran all night, and took a tenth of every host. There were 121 demotions in 200 s.
+
+## With a budget for the watch, and with power cuts
+
+The questions are those of [the first visits](full-stand-in.md). Do 1,000 nodes take 50,000 commits a second, at 80% of four times a quarter of the machines? With one host starved and another destroyed, is the p99 within twice a healthy night's?
+And does a power cut lose anything? No release had had one on separate machines.
+
+One set of machines ran 76f9156d, first the quarter and then the whole, at `--scale 0.5`. That is half the machines of the runs above, with as many at once. A trial build held the generators between nights, and could switch two things while it ran.
+It lacked 49c3d44d, which keeps a cancelled call from sending a buffer that is being reused.
+
+**The quarter** was stopped before its restores. These are the median generator's nights of 130,000 backups, in this order.
+
+| Night | 2 | 3 | 4 | 5 | 6 | 7 | 8 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Switched | Nothing | Hedges without a ration | No watch | Nothing | Hedges without a ration | No watch | Nothing |
+| It took, s | 17.4 | 17.6 | 14.9 | 15.8 | 21.4 | 19.2 | 14.9 |
+| The p99, s | 4.9 | 4.7 | 2.9 | 2.8 | 4.5 | 5.9 | 5.0 |
+
+The watch no longer shows a cost, and shows no gain either, within a noise of a fifth. More hedges did not help, so the ration stays.
+
+**The whole** had 520,000 backups a night. The limits are half those above, since the generators' cores bound them.
+
+| | 1, all new | 2 | 3 | 4: a host is starved, and another destroyed | 5: erasures, cleanup and two power cuts |
+| --- | --- | --- | --- | --- | --- |
+| **It took, s** | **57** | **42** | **59** | **58** | **91** |
+| The limit, s | 2 | 1 | 1 | 1 | 1 |
+| Half of the machines had finished, s | 31 | 13 | 12 | 15 | 18 |
+| 90% had, s | 49 | 22 | 23 | 28 | 33 |
+| The long tail, s | 9 | 19 | 36 | 31 | 59 |
+| The median generator took, s | 55 | 23.5 | 26.9 | 31.7 | 86 |
+| Its p99, s | 23 | 6.1 | 6.6 | 9.9 | 14 |
+| A backup: the median, the p99 and the slowest, s | 2.5, 23, 49 | 1.5, 7.6, 17 | 1.4, 11, 34 | 1.8, 11, 50 | 1.8, 14, 34 |
+| Calls repeated | 67,502 | 10,648 | 13,678 | 25,275 | 34,034 |
+| *The hosts, up to the 90%* | | | | | |
+| Computing | 14% | 14% | 14% | 13% | 15% |
+| In the kernel, which sends and writes | 22% | 22% | 22% | 21% | 22% |
+| Waiting for a disk | 2% | 2% | 2% | 2% | 2% |
+| Taken by other tenants; on the worst host | 18%; 66% | 18%; 64% | 21%; 65% | 16%; 64% | 15%; 62% |
+| **Idle** | **43%** | **44%** | **40%** | **48%** | **46%** |
+| The nodes' CPU a backup, ms | 12.1 | 5.7 | 5.9 | 6.4 | 7.4 |
+| *A backup's mean wait up to the 90%, ms* | | | | | |
+| Outside its group; in the queue | 1,253; 604 | 235; 352 | 362; 355 | 313; 487 | 759; 464 |
+| Preparing | 1,331 | 591 | 621 | 796 | 699 |
+| Of that: the index's lookup; the pack; the twin | 764; 925; 247 | 270; 269; 185 | 240; 295; 203 | 460; 258; 165 | 397; 202; 155 |
+| Committing | 574 | 615 | 459 | 650 | 696 |
+| Of that: R19's answers; the log; the decision | 205; 107; 237 | 207; 114; 259 | 70; 112; 236 | 309; 102; 199 | 290; 122; 261 |
+
+| Question | Aim | Answer, by the median generator |
+| --- | --- | --- |
+| Commits a second | 50,000 | **19,300 and 22,100** |
+| Of linear growth | 80% | **59 and 67%** |
+| The p99 with a starved and a destroyed host | 2 times | 1.5 times. The healthy nights already had hosts that lost two thirds of their time. |
+
+**Why the last were last.** The long tails of nights 2 to 4 are one to three generators, which lose time to other tenants too. In each of those nights at least sixteen of the twenty ended within 2 s of each other.
+Night 5's is the benchmark holding its last backup until cleanup has run. Inside the cluster, the slowest 1% were of usual size, and in nights 1, 2 and 5 over half were in two catalog cells of the eight.
+**The entry nodes of those two cells share their hosts,** as do those of two more, while over half of the hosts have none. Spreading the catalog cells over the hosts is the next thing to try.
+
+**What stands in the way** is as before: the machines mostly wait. With 40,960 at once, 50,000 a second needs a mean of 0.8 s, and it is 1.9. No step has more than a fifth of that.
+By the same measures, night 2 on an earlier and equally noisy set had a decision of 575 ms, a pack of 590, a queue of 872 and 12 ms of CPU. Those have about halved, though two sets of machines compare only roughly.
+
+### The power cuts
+
+In night 5 the host of cell 0's leader lost power, and 16 s later another host of that site. Each started again after 5 s. About fifteen seconds after the night's last backup, all 127 hosts lost power at once.
+
+**No backup failed or was lost.** With the destroyed host still gone, both sites listed the 2,548,000 backups that had not been erased, and all 1,206,400 restores were right. Two things went wrong.
+
+- **One site's cell 0 did not serve for about two and a half minutes,** and the other's for a minute and a half. Most other nodes served within 10 s. Meanwhile `status` said that the cell had no leader and that some data was unreadable, though its log had one and nothing was missing.
+  By reading, a starting cell 0 logs every credential of its twin again (`copyRegistries`), and there were 520,000. Passing over the pages that change nothing should mend that. It has not been tried.
+- **Three nodes of one cell reported a damaged shard** twenty seconds after the start, two of them of one pack. That site then had up to 882 packs short of a shard with all its nodes up, and repaired them.
+  The reports were most likely [false](bugs/F410-wiped-shard-reported-damaged.md). The count may be of nodes that answered late during the restores, but that was not shown.

@@ -359,6 +359,7 @@ A state that says "known limit" is in [the promises](../../docs/promises.md#know
 | F402 | [An approval that was granted under fast clocks outlived its 7 days](F402-approval-outlives-its-week.md) | Fixed |
 | F403 | [A mended job was not tried at once](F403-mended-job-not-tried-at-once.md) | Fixed |
 | F404 | [An archive's hold outlasts its retirement](F404-hold-outlasts-a-retirement.md) | Fixed |
+| F410 | [A shard that was wiped is reported damaged after a power cut](F410-wiped-shard-reported-damaged.md) | Open |
 | F330 | [After a large new exclude, a policy expired the last good backup](F330-new-exclude-let-the-last-good-backup-expire.md) | Fixed |
 | F331 | [A guess at what other jobs had seen hid an attack, and raised false alarms](F331-share-between-full-backups-was-a-guess.md) | Fixed |
 | F332 | [A nightly job took the habit of a weekly one, and missed an attack](F332-nightly-job-took-a-weekly-habit.md) | Fixed in 0.8.0 |
