@@ -124,3 +124,28 @@ These are d5d0f67c and 0.7.0 in turn, two runs each, with seed 1. The later buil
   nearly all of them once for each group. Night 3 has the one backup that leaves its Save. That may be why it costs 10 ms more than night 2, which was not traced.
 - **The night with cleanup** adds about 23 waves of erasures, each as dear as a group, and then 13% for rewriting and 7% for the index's drops and the compactions after them. Marking takes next to nothing.
   Copying 13 MB takes about 5 ms at the least, so the floor is about 10 ms.
+
+## On 32 cores
+
+These are ea1f081d and 0.7.0 in turn, three runs each, on 32 cores of an AMD EPYC with nothing else running. The workload had seed 5903 and 128 machines, half the number that the aims were set with.
+Every run's listings and restores matched. The cores waited for their host for 19 to 23 s in 0.7.0's runs, and for 2 to 8 s in the others, which may flatter the new build.
+
+| | 0.7.0 | Now | Ratio of the medians | Aim |
+| --- | --- | --- | --- | --- |
+| **Nodes, ms a backup: night 3** | 72.4, 80.2, 81.6 | 18.6, 20.3, 18.5 | **0.23** | 0.2 |
+| Night 2 | 78.3, 81.2, 90.4 | 19.7, 21.9, 21.2 | 0.26 | |
+| Night 4, with cleanup | 141, 169, 152 | 75, 88, 89 | **0.58** | 0.33 |
+| Night 1 | 531, 343, 363 | 225, 257, 244 | **0.67** | 0.5 |
+| Client, ms: night 3 | 133, 139, 144 | 71, 71, 68 | **0.51** | 0.5 |
+| Night 2 | 138, 149, 152 | 73, 69, 68 | 0.46 | |
+| Night 4 | 134, 141, 152 | 66, 75, 76 | 0.53 | |
+| Night 1 | 2,503, 2,120, 2,130 | 282, 314, 294 | 0.14 | |
+| Window, s: night 3 | 1.20, 1.24, 1.23 | 0.70, 1.02, 0.96 | 0.78 | |
+| Night 2 | 1.25, 1.33, 1.41 | 1.08, 1.01, 1.08 | 0.81 | |
+| Night 4 | 3.02, 3.33, 3.30 | 3.42, 3.77, 3.93 | **1.14** | |
+| Night 1 | 20.3, 16.6, 16.6 | 2.64, 3.27, 2.86 | 0.17 | |
+| p99, s: night 3 | 0.90, 0.96, 0.96 | 0.59, 0.81, 0.72 | 0.75 | |
+| Night 4 | 1.20, 1.05, 1.28 | 0.64, 0.72, 0.88 | 0.60 | |
+
+**All four aims are missed,** two of them narrowly. An ordinary night costs the nodes about what it did [before these changes](save-any-tree.md#on-32-cores), 19 ms. Its ratio fell mostly because 0.7.0 cost more in this sitting, with another seed.
+Night 4's window got longer, though its backups are quicker. The waits between waves of erasures and the direct writes are suspects, and neither was timed.
