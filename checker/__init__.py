@@ -1,4 +1,4 @@
-"""The recorded check: an outside test of Lockvault's promises. docs/recorded-check.md says how to run it.
+"""The recorded check: an outside test of Lockvault's promises. checker/README.md says how to run it.
 
 It uses only the command line. Its parts, of which each imports only those above it:
 

@@ -3,7 +3,7 @@
 About 55 clients use the command line while faults strike a cluster whose nodes are separate processes. Every request and answer is recorded, and the record is judged
 against [the 133 promises of 0.4.0](promises-0.4.0.md). Its author wrote none of the product. All 17 of its runs failed on 45713c4.
 
-The checker is in `checker/`, and [the manual](../docs/recorded-check.md) says how to run it. Up to 0.5.0 it was kept outside the project, and only a patch to it was kept here.
+The checker is in `checker/`, and [the manual](../checker/README.md) says how to run it. Up to 0.5.0 it was kept outside the project, and only a patch to it was kept here.
 The sections up to "Aimed steps and tools" are from that time, and use the names of its files then.
 
 ## What was adapted
@@ -172,7 +172,7 @@ The old one found nothing in either. The new one found only what it no longer ex
 | A read that a lone site refuses while a removal is in doubt (L11) | `read-refused-in-doubt` |
 | The backups of clients that judge themselves were left out of the last listings, so `keys-left-on-disk` named the wrong ones | They count for keys, space and the sites' agreement. |
 | A stale `latest` or `recover` after a fault of the clocks, and any error with "quota" in it | Both are judged. Only the sources that are meant to pass their quota may be refused for it. |
-| Stalls | Five kinds, by [the manual's bounds](../docs/recorded-check.md#stalls). |
+| Stalls | Five kinds, by [the manual's bounds](../checker/README.md#stalls). |
 
 A stall is measured against the run's own usual time, because the load is heavy for its cores by design. An absolute 2 s would mostly measure the machine.
 The load now starts 10 s before the first fault, to learn that time. The last look waits for the last `--keep` and for any pause in expiry, where it used to wait 35 s.

@@ -34,7 +34,7 @@ A store of 100,000 tiny backups from 10,000 sources, on 16 nodes and three busy 
 
 The last row is from a build whose day lasts 20 s. A minute of it, with at least three daily checks, took 36 s. That is over twice a thirty-second of the first row for each site, perhaps because four backups at a time share few calls.
 
-That build also ran [the recorded check](../docs/recorded-check.md) for 120 s, with seed 6101, while cells were emptied and rolled back: 4 faults and 3,593 requests. Its two violations were two chunks stored twice at each site, as in
+That build also ran [the recorded check](../checker/README.md) for 120 s, with seed 6101, while cells were emptied and rolled back: 4 faults and 3,593 requests. Its two violations were two chunks stored twice at each site, as in
 [S16](bugs/S16-chunks-stored-twice.md). A second run, with seed 6102, killed leaders and emptied two disks at a time: 8 faults, 4,541 requests and no violation.
 The simulation runs the daily check through its storms in odd seeds. Twenty further seeds of it passed.
 

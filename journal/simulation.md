@@ -2,7 +2,7 @@
 
 ## The problem
 
-The rules R3 to R15 close races that need three or four things to go wrong in one order. Tests on real processes reach a few thousand such orders, and cannot replay one. [docs/simulation.md](../docs/simulation.md) says what the simulator checks and how to run it. All times here are from a heavily shared machine.
+The rules R3 to R15 close races that need three or four things to go wrong in one order. Tests on real processes reach a few thousand such orders, and cannot replay one. [The simulation's page](../internal/tools/sim/README.md) says what the simulator checks and how to run it. All times here are from a heavily shared machine.
 
 ## The design now: whole nodes
 
@@ -171,7 +171,7 @@ Two gaps lay outside what the simulation models. Both are closed: an upload's re
 
 ## The method
 
-[The manual](../docs/simulation.md) says how to run these tests. This is what they do, as of 0.8.0.
+[The manual](../internal/tools/sim/README.md) says how to run these tests. This is what they do, as of 0.8.0.
 
 | Test | Runs | Faults |
 | --- | --- | --- |

@@ -18,7 +18,7 @@ def nft(script: str) -> None:
 
 def set_up() -> None:
     if [name for _, name in socket.if_nameindex()] != ["lo"]:
-        raise SystemExit("--network needs a network namespace of its own: see docs/recorded-check.md")
+        raise SystemExit("--network needs a network namespace of its own: see checker/README.md")
     groups = ", ".join(f"{port} : {port}" for port in NODE_PORTS)
     nft(
         f"""table ip cuts {{
