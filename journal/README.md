@@ -147,6 +147,7 @@ the design moves on, so it may describe code that has gone. The last column says
 | [The full stand-in](full-stand-in.md) | On 128 hosts, one index hub and then one starved host set the pace. | |
 | [Where the time goes](where-the-time-goes.md) | At full size the hosts are two fifths idle, and every step is slow. Demotion flaps there. | |
 | [Refsets as differences](refsets-as-differences.md) | Chains of up to 15 differences take 0.17 to 0.23 of the bytes. Earlier refsets are refiled in the background. | |
+| [Sizing a hospital](sizing.md) | The arithmetic for 52,000 machines and 60 PB. Space sets the number of nodes, and the index their memory. | |
 | [Saved marks](saved-marks.md) | Voters keep each generation's union in files, and the log has their checksums. | |
 | [Separate machines](separate-machines.md) | Leaders are spread over hosts. Calls grew with the square of the cells. | Its fronts and lingering, by [catalog cells](catalog-cells.md) |
 | [Catalog cells](catalog-cells.md) | One mode at every size, and few cells take the backups. | Its figures for one machine, by [quiet cells](quiet-cells.md) |

@@ -72,7 +72,7 @@ Most of the rise has come by night 60. A cleanup of the old store still doubles 
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | A node's mean memory, MiB | 114 | 182 | 235 | 250 | 262 | 265 | 260 |
 
-Memory levels off with no change to the code. In a run that kept every night, most of the heap was the recent changes and the cache of the node's stores, which [have bounds](../docs/cells.md#limits) that a small load takes long to reach. The highest of three nodes that were watched was 429 MB.
+Memory levels off with no change to the code. In a run that kept every night, most of the heap was the recent changes and the cache of the node's stores, which [have bounds](../docs/formats/cell.md#limits) that a small load takes long to reach. The highest of three nodes that were watched was 429 MB.
 
 Descriptors went from about 90 to between 120 and 210, and were **still rising**. The growth is in the state's table files, since tombstones and the audit trail are kept for good.
 

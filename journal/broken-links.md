@@ -44,3 +44,12 @@ Both still reach what they guard. With the limit of `WaitApplied` removed ([P5](
 **Limits.** A node that is cut from all of its cell, and not from its clients, has no detour. It refuses new calls, but one that it had already taken waits for a leader first. The recorded check saw 8.3 s for that.
 
 **A false warning at a node's start.** A test's `status` once called a link broken on a cluster that had just begun. By reading, a cellmate that has just started can answer by a detour before its own link is dialled again, which takes up to a second. The warning now waits until a detour has been needed for three seconds. The false warning did not recur in 180 runs without that change, so no test shows the difference.
+
+## The exact rules
+
+A node that finds a cellmate silent or refusing pings it by way of every other cellmate. If one of those pings is answered, the cellmate does not
+count as down. All calls between the two, the log's included, then pass through the node that answered first, and are checked as if they had come directly.
+No leader changes and no shard moves. The calls that were on the link when it broke fail after a second and are repeated.
+
+A detour has one node in the middle, which carries the traffic of that link on top of its own. It is tried again every 2 s while it is in use.
+Links to other cells and to the other site need no detour, since any node of the cell that is called can answer.

@@ -121,3 +121,41 @@ At 4804459, cells without a catalog took 352 of the nodes' 607 CPU-seconds, and 
 
 The p99 is a stall of about ten seconds that was not traced. Next to try: ask for probes only from nodes that serve clients, as the old code did; and send a catalog cell's packs
 to one other cell for seconds at a time, so that few logs are awake at once and each round holds several packs.
+
+## The exact rules
+
+The catalog cells are cell 0 and those that share the fewest hosts with it and each other. A cluster made before there were catalog cells keeps all the cells that it had as such.
+
+When `cell add` or `node add` brings enough new hosts, the next cell becomes a catalog cell while the cluster runs. None ever stops being one.
+
+- **A source stays in the cell that has its backups.** Its next backup finds its parent, and its guards, quota and retention policy go on
+  as before. A first backup that is still running or parked counts too. So the new cell takes only its share of the new sources.
+- A source that the new cell would have taken asks it first, which costs each of its backups one more connection.
+- The new cell's share of the index is rebuilt from the packs' tables. Until then, chunks of that share may be stored twice.
+- A client of an earlier release does not ask, and starts such a source afresh in the new cell.
+
+### Where the work goes
+
+| What | Goes to |
+| --- | --- |
+| A small backup | One of four entry nodes of its source's cell: the second to fifth, since the first tends to lead. A client that meets a crowded one chooses among up to eight from then on, and among one fewer after each eight days in which all had room. If they share a host, only the second is used. The next node stands in for a dead one, and a backup [leaves one that is far behind](../docs/cells.md#entry-nodes-that-fall-behind). |
+| A large backup's lookups | Every node of its source's cell, in turn. |
+| A large backup's packs | Straight to each cell in turn, up to 8 cells for every 128 packs. A cell passes a pack on if it is failing, or much fuller than one drawn at random. |
+| A batch's pack | Each entry node sends 256 MiB to one cell, and then moves on to the next. In a rush, other uploads' packs of under 2 MiB go there too. At other times, a backup that is alone in its batch goes to its source's usual cell, which is chosen by its name. A cell with an eighth less free space than the mean is passed over, and the entry node's own cell stands in for every catalog cell. |
+| Index lookups and new entries | A hub: one node for every two catalog cells at each site, with the next standing in for a dead one. It passes them in shared batches to the owners. Every node of a catalog cell owns a share. A large backup looks up few chunks, and finds their neighbours in the tables of their packs. |
+| Claims on stored chunks | A node of each cell that holds some, at each site. Those on more than four cells go in [rounds](shared-rounds.md#the-exact-rules). |
+| A restore | The backup's cell opens it. The client reads straight from each cell of which it needs 2 MiB or more, in calls of at least 256 KiB. The backup's cell gathers the rest. From 12 MiB of a cell on, it asks the nodes that have the shards for their own pieces, and joins those itself. |
+
+So the cells fill evenly to within 256 MiB for each entry node, and a store of a few GB lies in a few cells.
+
+A cell that cannot store a pack gets none from other cells for 30 s. A backup that was waiting for that pack tries again.
+
+### A cell without a catalog
+
+Such a cell gets too few packs to see for itself that backups are running, so each pack says whether its sender is busy. The cell's
+compaction, merging and scrubbing then give way as a catalog cell's do, for up to 0.8 s after the last such pack.
+
+The node that runs a `gc` holds back each cell's compaction until the rush is over. If it goes on, the cells begin at different times, within a second for each cell.
+
+An idle node exchanges a heartbeat with its leader every two seconds, calls the twin every ten, and pings a cellmate after 30 s without word from it. It connects only to the
+nodes that it calls. `status` asks every node, so poll it no more often than you need.

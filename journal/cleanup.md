@@ -156,3 +156,11 @@ Two things still follow the store: that filter, which a node builds in the backg
 
 `check` walked every backup's whole tree: 20 GiB of reads for a store of 155 MiB. It now remembers what each subtree reaches, and takes a source's backups in turn. For 2 and for 20 nights of a tree with a million pointers it reads 119 and 129 MiB at both sites together.
 A cache of the nodes themselves would have been a hundred times larger, and would still have parsed every tree. The commit's survey by differences would have served too, but it reads each changed node twice, and `check` is there to catch that code's mistakes.
+
+## The exact rules
+
+When a client has crashed or been killed, cleanup waits until the cluster ends its upload. That usually takes a minute, or a quarter of the upload's age if that is more. It takes the whole upload timeout if the node that the client last called has restarted, or if its cell had over 256 uploads under way in the last minute. A client that is asleep, cut off or without power has not closed its connection, so it has the whole upload timeout.
+
+Each site looks for work every cleanup interval (10 minutes), or every quarter of the compaction deadline (7 days)
+if that is shorter. It starts a cycle only if a cell has changed, holds condemned chunks, has an open upload or has an erasure that has not been through two cycles, so
+an idle cluster writes nothing.

@@ -116,3 +116,25 @@ Sixteen nodes share one disk here, and each erased byte is on it three times. Bo
 
 In a profile at four tenths of the size, on an overloaded machine, all of cleanup was 4.3% of the nodes' processor time: 0.9 for wiping, 0.6 each for rewriting, marking and planning merges. The first two and the last had run out of patience,
 since that window was long. They now wait longer than a window lasts. With chunks of 1 KiB a wipe also dirtied a quarter of a file's pages one by one, so `gc --wait` copies those files instead.
+
+## The exact rules
+
+A node keeps shards in files of about 16 MiB, or a 256th of a disk under 4 GiB. It gets rid of dead bytes in two ways. *Rewriting* a file gives their space back.
+*Wiping* overwrites them with zeros where they are, which costs far less when they are few, and leaves the space for a later rewrite.
+
+| When | Rewritten | Wiped |
+| --- | --- | --- |
+| All the time | Files that are a third dead | |
+| Within the compaction deadline | The same | In the other files, every dead chunk that did not merely expire. After an erasure or a redaction, also all that had expired by then |
+| `gc --wait`; or after a case has closed, from the next cleanup interval | Files that are a sixteenth dead, or have many small dead chunks | All other dead chunks |
+| The disk has under 4 MiB of room; or it is nearly full, on `gc --wait` | Every file with dead space | |
+
+The deadline covers every chunk that an erased or redacted backup reached, from when the last backup that uses it goes. It also covers
+what no backup ever reached. A chunk that only expired backups reached may stay until its file is rewritten, or until the next erasure, which may
+be of the same content. Their keys are gone, so nothing can open it. Of a wiped chunk only its length stays.
+
+After a cleanup cycle, each cell merges its packs of under 128 KiB into packs of up to about 4 MiB, whether they began small or have been thinned.
+While its packs average under 2.5 MiB, it also merges the smallest of those under 1 MiB. It puts
+together those that one source's newest backup uses, if the cell keeps that source's records. So `packs` in `status` follows the bytes stored,
+and may differ between the sites. Refs do not change. Merging gives way to clients, and stops while the disks are nearly full. It also waits for a week after more than two of a cell's nodes have lost shards, since they may be running on the wrong disks.
+A pack that was merged keeps a record of about 60 bytes in the directory for as long as any of its chunks lives.

@@ -89,3 +89,32 @@ The last two runs were traced. Every backup that expected a rush gave up at 0.6 
 
 Haste for every small backup would close that gap with less code. It was not tried: every client on a poor line, and every node that stalls for 0.4 s, would then cause a retry.
 [A later rule](night-short-of-cpu.md#what-was-mended) makes haste for every first call, but follows the handshake. The slowest backup then took 0.93 to 1.10 s.
+
+## The exact rules
+
+The leader keeps the voters spread over racks. It seats nodes that join, and drops nodes that have left the map. If another node is free, it replaces a voter that has been silent for 30 s. It waits only two to four seconds if the voter refuses connections, or if a second one is silent.
+
+A leader confirms each read with only as many voters as make a majority, the quickest first. A busy leader does the same with entries. The other nodes then get theirs within 50 ms, or as soon as they need them.
+If a voter of that majority stalls, the log waits that long once, and another takes its place.
+
+| Sign | What follows |
+| --- | --- |
+| A node refuses a connection | Its callers turn to other nodes at once, and tell the cell and its twin. |
+| The leader refuses a follower's call | The follower tells the voters. Each that is refused too gives up on the leader at once, and they stand for election in turn. |
+| The leader is silent while something waits | The same, after 0.9 s. An idle cell notices within 5 s more. |
+| A node that owes an answer is silent for 0.4 s | Its caller tells the cell and its twin, which ping it too, so that they wait side by side. |
+| It is silent for 1 s | It counts as down until it answers. A node that was lately slow to answer gets up to 4 s more. |
+| It is silent for 0.4 s in a rush | It counts as down already. A node is in a rush while it takes over about 130 calls a second and has processors to spare. A small backup expects one for its first call, and for a second more if its entry node says that it is busy. A client waits at least six times as long as its handshake took, up to the usual second. |
+| A node answers pings, but gets no further with a client's call for 5 minutes | It gives the call up, and the client repeats it at another node. The log says `a call got no further`, with the node's goroutines. Long work, such as `gc`, `check`, cases, queued puts and calls between nodes, gets a day for each step. |
+| A read or write of a shard fails or lags | That node is asked last for 2 s. |
+| A node is down for 10 s | Its shards are rebuilt on other nodes, [up to 10 minutes later](../docs/storage.md#what-repairs-itself) if it has many and is the only one down. Its key shards follow after 20 s. |
+
+A follower that loses its leader starts no election while most voters still hear it. Time in which a node itself gets no
+processor hardly counts as another's silence.
+
+| Fault | Result |
+| --- | --- |
+| The disk of a node's data, keys or state folder hangs | The node writes to each every 5 s. When one has not answered for 40 s, its process ends, and the next serves only once all answer. Until then, calls that need that disk wait. |
+| A running node's state folder is removed, or has a disk mounted on it | The node confirms no erasure, starts again within seconds, and reads what is there. `status` names a state folder that fails, or that has had no room for a file. |
+| A node cannot reach the twin, and others of its cell can | It turns backups and changes away to them, and `status` names it once it has noticed. A leader hands the leadership on within about half a minute. |
+| The network splits the cell | The side with most of the voters goes on. The other refuses restores, new backups and changes at once, and sends on the backups that it was working on. What has three shards out of reach is read from the twin, unless `--site` forbids it. |

@@ -41,3 +41,45 @@ A second reader found that less strict: the share shows rests, but would not fal
 With the old rests put back, the share falls from 0.98 to 0.15, and the test fails.
 
 What faster repair costs the night's backups at full size has not been measured.
+
+## The exact rules
+
+| Fault | What happens |
+| --- | --- |
+| A node is slow or silent | A write goes to a [spare node](../docs/cells.md#slow-nodes) after 0.03 to 0.3 s. A read turns to parity after about 0.05 s. |
+| A node stays silent for 10 s, or is leaving | The other nodes rebuild its shards, as far as they have [room](../docs/storage.md#room-for-repair). If it returns, it drops its old copies. While it is the only one of its cell that is gone, they wait a second for each 2 MiB of chunks that a node has on average, up to 10 minutes. |
+| A node returns with an empty or old disk | It compares the disk with the pack directory, and rebuilds what it lacks, the oldest packs first. |
+| Shards rot, or files are cut short or removed | Checksums catch it, and the node rebuilds them. Wrong bytes are never served. |
+| A disk fails a read, or fails to open a file | The node rebuilds the shard, or all of the file's if it got no byte, and for an hour reads back what it writes. For an hour it counts as silent about the bytes that it could not read, and keeps their file unless they have been rebuilt, so `gc --wait` may exit 5. The hour starts again once the sector that last failed has been read, which the node tries every five minutes. If the file still fails at its end, they count as rotten, unless the error is one of permission. |
+| A read or write of the key shards' file fails | The node takes no key shards, and `status` says so, until the whole file works again. Keys whose shards it cannot read are rewritten on other nodes. |
+| A faulty client puts a wrong key in its tree | `check --read-data` names that backup, and no other. |
+| A chunk has wrong bytes under good checksums, as bad memory can cause | A restore rejects it and reads the other site. `check --read-data` replaces it with the other site's copy. If that is wrong too, or out of reach, the chunk counts as lost until a later `check --read-data` gets a good one. |
+| More than two shards of a chunk are gone | The other site supplies it. Until then, clients read it there, and a restore tied to this site by `--site` waits, or exits 5 and can be resumed. `check` waits too. If neither site has enough pieces, they pool what they have. A repair never drops a piece that is still needed, even if it cannot use it. |
+
+Damage is found by reads, by `lockvault check --read-data`, and by a scrub. Each node scrubs its whole
+disk at up to 32 MiB/s when it starts, and again a week after each pass. While anything else reads the disk, it takes only 1 MiB every 10 s. It reads its key shards at each start, and hourly.
+`check --read-data` does not wait for the key shards of a node that is silent. It names that node, which reads them when it is back. `lockvault status` shows
+`degraded_packs` until the repair is done. Packs with no parity left are repaired first, at full speed. The others get the time that
+clients leave free, and at least a sixteenth of full speed. Keys are repaired at about a sixteenth of it while a node serves over 20 requests a second, unless one has lost two shards. The [runbook](../docs/runbook.md#data-is-lost-at-both-sites)
+covers data that is lost at both sites.
+
+### What neither site can read
+
+A chunk that repair or a rebuild can get from neither site is logged as missing, by itself: its neighbours in the pack are repaired and shared as usual.
+No backup can use a missing chunk. It is *lost* if a backup reaches it, and `status` then says `data-lost`. If none does it was dead, and counts for nothing.
+Until every catalog has said which, its pack counts as degraded. A key is lost once neither site has four shards of it, silent nodes included.
+
+Nothing is destroyed on that account. While a cell is copying or has such chunks, shards that its nodes found on their disks, of packs that it does not know, stay for a third of the compaction deadline, until `gc --wait`, or until space is low. The cell's leader seeks what is missing every 5 seconds, or up to every 10 minutes if there is much, and repairs what it finds.
+
+### Backups while a site cannot read some chunks
+
+With three nodes of a cell down or emptied, or a whole cell gone, a site cannot read some chunks until it is repaired. No backup
+that uses one is acknowledged meanwhile. Its commit waits 4 to 30 seconds, the longer the older its upload is.
+
+| Backup | What follows |
+| --- | --- |
+| Of files, or of a disk | It tries once more, and then reads everything and sends those chunks again. They are stored twice for as long as backups use both copies. |
+| Of a stream | It sends them again if they cannot be read when it begins. If they go later, it goes on waiting for up to 5 minutes, and then exits 5. |
+| Whose own cell cannot answer or take packs at either site | It exits 5. |
+
+The nodes vouch for a shard by opening its file, without reading its data, so rot that no read or scrub has met yet goes unnoticed here.

@@ -53,3 +53,41 @@ The tests were changed after they had failed, so someone who wrote none of them 
 | "No degraded packs", where it was "healthy" | Healthy cannot be had: a node with under 1.5 MiB free counts as full, and these disks have 4 MiB. But the change dropped too much. The test now also demands that `status` has no other problem, and that a backup is saved after the host's return. |
 
 With the reserve and the warning switched off, all four tests with the smaller packs fail, in one run each.
+
+## The exact rules
+
+The thresholds in [the manual](../docs/storage.md#room-for-repair) are for disks of one size, and are shares of the space for shards, which is a disk less its [headroom](../docs/storage.md#when-a-cell-is-full).
+The warning counts the log and the index as used, so it comes a little sooner. It counts two nodes of a host at most, and is worked out only while all of the cell's nodes answer.
+
+While a node of the cell is down, the others keep a tenth of that space as a reserve for backups. They take over shards only as far as the rest allows,
+starting with packs that have no parity left, and go on when cleanup frees more. `status` names the nodes that are waiting for room. The reserve does not hold back:
+
+- a node that rebuilds its own shards, as after a disk swap;
+- the moves of `node replace` and `node remove`, once every node that stays is up;
+- a shard of a pack with no parity left, once the twin cell has been silent for ten minutes. That pack may be the only copy.
+
+If every node that could repair a pack with no parity left is full, the other takeovers wait, and those nodes move shards to their cellmates to make room.
+
+### Uneven disks
+
+A pack needs six nodes with room, and outages and new nodes leave some disks fuller than others. So a node that is four fifths full
+hands shards to cellmates with over twice its free space, and 2 MiB more. Each round moves about a sixteenth of its shards, or 4 GiB at most, and then
+it compacts as for `gc --wait`. It drops its copy only once the new one is durable and logged. Nodes that share a disk trade nothing.
+
+A pack stays where it is while one of its nodes is down, is leaving or lacks it, or cleanup is taking some of its chunks. A node with repairs to do takes no shards.
+Nor does one that has lost shards in the last week, if more than two have: they may be running on the wrong disks.
+Packs keep their spread over the racks. If that leaves a disk nearly full they may come to lie in fewer, but one that outlasts the loss of any rack still does.
+
+### A full cell
+
+A node takes no new shards once its free space is down to the headroom: a twentieth of its disk or of
+what `node config --capacity` sets, and 2 GiB at most. A small disk keeps at least 64 MiB, or an eighth if that is less. With fewer than six nodes left to write to, the cell is full, and its packs go to other cells. If all are full, backups exit 5.
+`status` says so. Listing, restore, erasure, redaction, repair and cleanup go on. Shards that are taken over in spite of the [reserve](../docs/storage.md#room-for-repair), or copied from the other site, may fill the headroom
+up to four eighths, the new trees of redactions up to five, and repairs of a node's own copies up to six, as may packs that a full cell widens to finish its copy. `gc --wait` frees the old trees.
+A site that copies from the other begins no more packs at once than it has room for, and stops at the first that does not fit. Meanwhile its full nodes
+free what failed tries have left about every 20 seconds, and move shards to cellmates however little more room those have.
+A file is rewritten only if its copy leaves the logs some room. If not, its dead bytes are wiped, and their space comes back later.
+
+If another program takes the headroom too, the node deletes the file `ballast` in its data folder (a hundredth
+of the disk, and 128 MiB at most), logs an error, and goes on in that space. It makes the file again once
+there is room. A node that has used up even that stops. The nodes of `dev up` keep no ballast.

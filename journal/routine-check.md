@@ -58,3 +58,18 @@ and the directory's side of the lookups. A try on real nodes showed nothing: its
 - A source is never split between days, so a bucket of millions of objects makes one long day.
 - Each new backup's tree is read whole, and all its packs are looked up, though it shares most with its parent.
 - Damage to the tree or the key of an old backup that no scrub can see now waits up to 32 days, where it waited one. The manual says so.
+
+## The exact rules
+
+| Which backups | When |
+| --- | --- |
+| Those that reach a lost chunk | As soon as the site's losses change |
+| Those that are marked as damaged | Then too, and daily. If one looks whole, all of its data is read, and the mark comes off if it is. |
+| New ones | Once, in the next daily check |
+| All the others | Daily in a cell of up to 1,024 backups. A larger one takes a share of its sources each day, and comes to each within 32 daily checks. |
+
+A cell that has just been upgraded or rebuilt takes all its backups for old.
+The daily check waits until a leader has led for an hour, and a new leader goes on where the last one stopped.
+
+Any check has the site fetch the chunks that it has no record of. It mends the count of a pack's bytes when it reads that pack's table, which the routine check does for packs that have had missing chunks.
+A check takes its backups in batches of about 262,000 packs, and reads again what two batches share. It needs under 500 MB at any size of store, unless one backup alone reaches over two million packs.

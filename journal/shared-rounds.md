@@ -61,3 +61,17 @@ Doubling the gap for all sites failed the test in which one cell hangs, which al
 
 - A group asks about its inherited refs only after its lookup. Asking as it opens would hide much of the wait for a round.
 - A node dials a further connection for large shards when it first stores one. On 160 nodes those were most of the second night's handshakes.
+
+## The exact rules
+
+Each commit asks every cell that holds one of its chunks whether it can read them. Once a store has filled, a batch of small backups has chunks in nearly all cells, so batches share the asking.
+A question for more than four cells goes to each site's collector, which is the last working node of cell 0. The collector asks each cell once for all the questions that have come since its last round began.
+
+| Limit | Value |
+| --- | --- |
+| Time between rounds in a rush | For each cell that the last round asked, 1 ms or half of a usual answer's time, whichever is longer. That is up to 300 ms in all, or 150 if 16 questions shared the round. After a pause, four start at once |
+| Wait for a cell in a round | 0.5 s, or up to 2.5 s while over four are late. The asker then turns to those cells itself, or to all if the collector is silent |
+| Packs in one question | 32,768. A larger one goes straight to the cells |
+
+The cell's node then polls its cellmates. One that has a whole shard gives a stamp for the shard's file, which is void once any shard in that file has changed or the node has restarted.
+Later polls ask only whether the stamps stand, so a node looks once at each file, however many packs are asked for. They also leave out two nodes, unless another is 25 ms late.

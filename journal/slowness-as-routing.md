@@ -160,3 +160,30 @@ Not measured: a thin link with sixteen times the clients, large trees, the resto
 
 It has two new faults, a starved and a freezing node. With seed 82202, `--seconds 130 --pace 6 --only slow_starved,slow_freezing,stutter` and its limit of 2 s on stalls, 8 faults and 5,823 requests gave no violation.
 Each site ended with exactly six key shards for each backup, and no duplicate. Seed 82201 had not finished, since I had not built `lockvault-s3`. The simulation has the kind `slow`, which exercises the hedges but demotes nobody.
+
+## The exact rules
+
+A write of shards or keys, a read of a key and a lookup each go to several nodes at once. When most have answered, the last two get as long again and 30 ms.
+Then a spare node is asked too, and the late one is asked last for 2 s. One round of calls in twenty may do that so early, and the others after 0.3 s.
+If the index's hub is late, the other site's answers for it.
+
+A call or a write to the log that takes 50 ms, and stands out from the node's other work, starts a watch. The nodes of the cell then probe each other and their disks every 50 ms, for about half a second.
+A node is slow if half of its probes take 15 ms more than four times as long as those of all but two of its cellmates. The cause does not matter, except that the cell's busiest nodes may wait for a processor.
+A node is slow too if it applies the log a second later than four times their backlog. It asks for that watch itself.
+
+A node may spend 48 rounds of probes at once, and earns one every 2 s. On noisy hosts it soon has none left. Its rounds are then 2 s apart, and a node must be 0.25 s late, and not 15 ms, to count as slow.
+So where nodes are late by turns, none is demoted unless it is grossly late for about 10 s. That ends once the cell has needed no watch for a minute.
+
+A node that half its cell find slow is demoted, as long as most of the cell is not:
+
+- It turns away new calls of backups and restores, and the backups that wait for a group. Other calls go on, though a backup's leaves once it is late. An entry node's clients go to a cellmate that is no entry node.
+- The twin and other cells call its cellmates. They leave a call to it only once that has taken 0.4 s.
+- It hands the leadership on. A cell does that twice at once, and then once a minute at most.
+- It keeps its vote. An election that needs the vote waits for it.
+- It gets new shards only if fewer than six others can take them, and is read last. The standby answers for its part of the index.
+- It keeps its shards and its copy of the log, and erasure still waits for it.
+
+It is probed again every few seconds, and is back 10 s after it last failed. If it soon fails again, that wait doubles, up to about two minutes. `status` names it in `nodes_slow`.
+When three or more nodes of a cell become slow together, none stands out, so none is demoted. Probes cover only the disks of data and keys, and the links inside a cell.
+
+On virtual machines, a busy leader also hands over if its host has lost 40% of the processor time that it wanted over the last 20 s or so, and a voter's under half as much. It must have led for a minute.

@@ -75,3 +75,14 @@ Frozen, narrow and lossy entry nodes, and 2,048 at once on idle cores, were not 
 - [P23](bugs/P23-slow-disks-finished-nothing.md) is untouched: the door cannot shorten a sync of the log.
 - A new client still waits 0.4 s for a handshake with a demoted node before it dials another. It has no word of any node by then.
 - A group that is under way when a link becomes thin can still outlast its deadline.
+
+## The exact rules
+
+A node tells each new backup how long it is likely to wait. That promise counts the age of the oldest backup under way, so it grows while the node finishes nothing.
+Past 0.3 s, the node asks the cell's other entry nodes for theirs. If one promises under half as much, the backup goes on there.
+
+A call that outlasts the promise by 0.4 s asks again. If one such node has lately finished a backup quickly, the call is cancelled and repeated there, once. The two tries make one backup.
+When all nodes are slow, nothing moves.
+
+A node takes on as much data as it can finish in 8 s. The rest waits, and credentials take turns. Restores pass that queue.
+Once backups have waited for 20 s, new ones are told that the node is busy before they send anything, and keep trying for five minutes.

@@ -51,7 +51,7 @@ resolving the start of an ID 86 ms: printed IDs begin with their random bytes, s
 
 `TestWhatAnEndedBackupLeavesBehindIsSmallAndKnown` ends 200 backups in each way, and fails if any other table grows. An
 expired backup leaves a tombstone of 23 bytes and an audit entry of 117. The comparison with the twin costs 1.75 µs an ID with all state
-in memory (`BenchmarkCompareTombstones`, shared machine). The [sizing page](../docs/sizing.md#what-stays-for-ever) multiplies these out.
+in memory (`BenchmarkCompareTombstones`, shared machine). The [sizing page](sizing.md#what-stays-for-ever) multiplies these out.
 
 | Candidate | Why it stays |
 | --- | --- |

@@ -65,3 +65,17 @@ would do, and were wrong for both geometries: see [P90](bugs/P90-scattered-resto
 - A pack that both sites' logs have forgotten is recorded again as 4+2, so wide pieces on the disks are kept but not used.
 - Packs that were sent as 4+2 are never widened. Each site merges by itself, so that would end pooling for them.
 - `bench storm` counts four shard reads as a pack read, and `bench night --real` estimates rewritten bytes as for 4+2.
+
+## The exact rules
+
+| Event | What happens |
+| --- | --- |
+| Three of twelve nodes are down or stuck, or up to six are full or [go down in turn](../docs/storage.md#wide-packs) | Backups go on. That site stores the packs under way as 4+2, and recodes them once ten nodes take shards. The next packs are 4+2 at both sites. |
+| A site refills while three or more are down | It stores its copies as 4+2, and may fill up. Once ten nodes are up, it recodes them to make room for the rest. |
+| A removal would leave under twelve nodes | It is refused while the cell holds a wide pack. `node replace` works as usual. |
+| A lost cell or site is replaced by cells of under twelve | They store their copies as 4+2, which takes a fifth more space. Each recodes them once it has twelve nodes. |
+
+While a pack is 8+2 at one site and 4+2 at the other, either site can repair the other, but they cannot pool their pieces. A node with no rack, as in `dev up`, is a rack of its own. Wide packs need format level 2.
+
+A cell of twelve outlasts three nodes that go down at once, and six that go in turn. No cell could outlast every loss of six in twelve. Six nodes cannot tell whether the other six are down or only cut off. If any six could go on, both halves of a cut cell would, and each could erase a backup that the other has locked.
+Even with all twelve voting, the bound would be five.
