@@ -23,7 +23,7 @@ pack() {
   local root=$work/$1 package=$out/$1_${version#*:}_$arch.deb
   install -D -m 644 -t "$root/lib/systemd/system" packaging/systemd/lockvault-{agent.service,backup.service,backup.timer}
   install -D -m 644 -t "$root/etc/default" packaging/debian/lockvault-backup
-  install -D -m 644 -t "$root/usr/share/doc/lockvault" docs/*.md CHANGELOG.md
+  packaging/copy-manual "$root/usr/share/doc/lockvault"
   install -D -m 644 LICENSE "$root/usr/share/doc/$1/copyright"
   install -d -m 700 "$root/etc/lockvault/commands"
   install -D -m 755 -t "$root/DEBIAN" packaging/debian/{postinst,prerm,postrm}
