@@ -47,6 +47,8 @@ Both still reach what they guard. With the limit of `WaitApplied` removed ([P5](
 
 ## The exact rules
 
+The detour begins after about a second, whether the link is broken in one direction or both. `status` warns of it after three seconds.
+
 A node that finds a cellmate silent or refusing pings it by way of every other cellmate. If one of those pings is answered, the cellmate does not
 count as down. All calls between the two, the log's included, then pass through the node that answered first, and are checked as if they had come directly.
 No leader changes and no shard moves. The calls that were on the link when it broke fail after a second and are repeated.

@@ -150,6 +150,8 @@ So the cells fill evenly to within 256 MiB for each entry node, and a store of a
 
 A cell that cannot store a pack gets none from other cells for 30 s. A backup that was waiting for that pack tries again.
 
+A client that cannot reach a cell, or whose call fails there, goes through its catalog cell, and tries the other again after 30 s.
+
 ### A cell without a catalog
 
 Such a cell gets too few packs to see for itself that backups are running, so each pack says whether its sender is busy. The cell's

@@ -62,7 +62,7 @@ The saved marks name each pack that a generation reaches, at about 20 bytes. All
 | Memory for garbage, while it is busy. Setting `GOGC` turns that off | A second's worth, at most | 0.5 GB | |
 | **Memory** | With room for buffers and Go's collector | **3 GB** | **35 GB** |
 | Writes in the window | 13.5 GB/s × 1.275 ÷ 5,100 | 3.4 MB/s | |
-| CPU in the window | 240 cores ÷ 5,100, since bytes go straight to their cells. The [index's calls](../docs/sizing.md#calls-to-the-index) take 27 cores ÷ 636 | 0.05 cores | 0.05 cores, or one core on a hub |
+| CPU in the window | 240 cores ÷ 5,100, since bytes go straight to their cells. The [index's calls](#calls-to-the-index) take 27 cores ÷ 636 | 0.05 cores | 0.05 cores, or one core on a hub |
 | New index entries in the window | 2 × 400,000 ÷ 636 | | 1,260 a second |
 | Index entries that cleanup drops, each after one read | As many, over 24 hours | | 420 a second |
 | Index entries that the patrol checks | 5.7 billion ÷ 30 days | | 2,200 a second |

@@ -75,7 +75,7 @@ would do, and were wrong for both geometries: see [P90](bugs/P90-scattered-resto
 | A removal would leave under twelve nodes | It is refused while the cell holds a wide pack. `node replace` works as usual. |
 | A lost cell or site is replaced by cells of under twelve | They store their copies as 4+2, which takes a fifth more space. Each recodes them once it has twelve nodes. |
 
-While a pack is 8+2 at one site and 4+2 at the other, either site can repair the other, but they cannot pool their pieces. A node with no rack, as in `dev up`, is a rack of its own. Wide packs need format level 2.
+While a pack is 8+2 at one site and 4+2 at the other, either site can repair the other, but they cannot pool their pieces. A node with no rack, as in `dev up`, is a rack of its own. Wide packs need format level 2, and leaving nodes do not count towards the twelve.
 
-A cell of twelve outlasts three nodes that go down at once, and six that go in turn. No cell could outlast every loss of six in twelve. Six nodes cannot tell whether the other six are down or only cut off. If any six could go on, both halves of a cut cell would, and each could erase a backup that the other has locked.
+A cell of twelve outlasts three nodes that go down at once, and six if no more than three go before the leader has given their seats away. If four voters go down together, it has no leader, and backups exit 5 until one returns. No cell could outlast every loss of six in twelve. Six nodes cannot tell whether the other six are down or only cut off. If any six could go on, both halves of a cut cell would, and each could erase a backup that the other has locked.
 Even with all twelve voting, the bound would be five.
