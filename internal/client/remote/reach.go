@@ -22,8 +22,9 @@ import (
 //
 // At a narrow site, calls keep to the nodes that were reached, and a gateway passes on the bytes of the others.
 // One further node at a time is dialled in the background, so a site that only seemed narrow soon stops being so.
-// The cache keeps the nodes that were reached, and a later command turns to them as soon as its first choice fails.
+// The cache keeps the nodes that were reached. A later command turns to them as soon as its first choice fails, or it spreads out.
 // The site is then narrow at once, until a node that is not among them answers.
+// A site of which the cache has no note is taken to be like the other, until two more of its nodes have answered than not.
 // All this only steers calls: no answer depends on it.
 
 const (
@@ -83,18 +84,24 @@ type siteReach struct {
 	reached         map[vault.NodeID]bool
 	missed, untried []*site.Node
 	asNoted         bool // all that were reached are in the cache's note
+	presumed        bool // the cache has a note of the other site alone
 }
 
 func (s *siteReach) isNarrow() bool {
 	if len(s.reached) == 0 || len(s.missed)+len(s.untried) == 0 {
 		return false
 	}
+	if s.presumed {
+		return len(s.missed)+1 >= len(s.reached)
+	}
 	return s.asNoted || len(s.missed) > max(vault.CellFailures, len(s.reached))
 }
 
 // reachability is what a Cluster knows of which nodes take its connections.
 type reachability struct {
-	network *TimedNetwork // if nil, it knows nothing
+	network   *TimedNetwork // if nil, it knows nothing
+	notesRead sync.Once
+	hasNote   atomic.Bool
 
 	// These are guarded by the mutex of the network's dials.
 	sites     [vault.Sites]*siteReach
@@ -112,7 +119,19 @@ type scout struct {
 
 // mayBeNarrow is all the work that a client does for this while its dials succeed.
 func (r *reachability) mayBeNarrow() bool {
-	return r.network != nil && r.network.dials.misses.Load() > 0
+	return r.network != nil && (r.network.dials.misses.Load() > 0 || r.hasNote.Load())
+}
+
+// readNotes comes before a second choice, and before a job spreads over several nodes: its first may have answered by chance.
+func (c *Cluster) readNotes() {
+	if c.reach.network == nil {
+		return
+	}
+	c.reach.notesRead.Do(func() {
+		for s := range vault.Site(vault.Sites) {
+			c.notedAt(s)
+		}
+	})
 }
 
 // narrow returns nil unless the site is narrow.
@@ -135,7 +154,8 @@ func (c *Cluster) narrow(s vault.Site) *siteReach {
 
 func (r *reachability) sumUp(m *site.Map, dialled map[string]bool) (sites [vault.Sites]*siteReach) {
 	for s := range sites {
-		sites[s] = &siteReach{reached: map[vault.NodeID]bool{}, asNoted: true}
+		presumed := len(r.noted[s]) == 0 && len(r.noted[vault.Site(s).Other()]) > 0
+		sites[s] = &siteReach{reached: map[vault.NodeID]bool{}, asNoted: true, presumed: presumed}
 	}
 	for _, node := range m.Nodes {
 		at := sites[node.SiteID()]
@@ -157,6 +177,7 @@ func (c *Cluster) IsNarrow() bool { return c.narrow(0) != nil || c.narrow(1) != 
 
 // outOfReach reports whether a node is at a narrow site, and has not taken a connection.
 func (c *Cluster) outOfReach(id vault.NodeID) bool {
+	c.readNotes()
 	if !c.reach.mayBeNarrow() {
 		return false
 	}
@@ -253,6 +274,7 @@ func (c *Cluster) setNoted(s vault.Site, noted map[vault.NodeID]bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	c.reach.noted[s], c.reach.ofMap = noted, nil
+	c.reach.hasNote.Store(len(c.reach.noted[0])+len(c.reach.noted[1]) > 0)
 }
 
 func (c *Cluster) reachedKey(s vault.Site) [32]byte {
@@ -288,6 +310,7 @@ func (c *Cluster) notedFirst(line []*site.Node, dialled int) []*site.Node {
 		return line
 	}
 	line = slices.Clone(line)
+	c.readNotes()
 	for s := range vault.Site(vault.Sites) {
 		noted := c.notedAt(s)
 		rest := slices.DeleteFunc(slices.Clone(line[dialled:]), func(n *site.Node) bool { return n.SiteID() != s })

@@ -166,6 +166,47 @@ func TestALaptopThatReachesAFewNodesWaitsLittleForTheOthers(t *testing.T) {
 	}
 }
 
+// lucky is a laptop that also reaches whichever of some nodes it dials first.
+type lucky struct {
+	*laptop
+	among []*nodetest.Machine
+	first atomic.Pointer[string]
+}
+
+func (l *lucky) Dial(ctx context.Context, address string) (net.Conn, error) {
+	if slices.ContainsFunc(l.among, func(m *nodetest.Machine) bool { return m.Config.Self().Address == address }) {
+		l.first.CompareAndSwap(nil, &address)
+	}
+	if first := l.first.Load(); first != nil && *first == address {
+		return l.Network.Dial(ctx, address)
+	}
+	return l.laptop.Dial(ctx, address)
+}
+
+// Once the cache has a note of one site, that site wins nearly every race, and the other may never get one.
+func TestALaptopWhoseFirstDialSucceedsByChanceWaitsForNoOther(t *testing.T) {
+	withCells(t, func(r rig) {
+		l := r.laptop(barriers["dropped"])
+		l.moveTo(r.cell(0)[6])
+		atWest := func(run func(nodetest.Office)) time.Duration {
+			l.cache = cache.Folder{Path: t.TempDir(), Bytes: cache.DefaultBytes}
+			for seed := range uint64(10) { // so that it has a note of east alone
+				l.roundTrip(seed, 100)
+			}
+			office, began := r.Office, time.Now()
+			office.Client = r.Cluster.ClientWith(client.Options{Site: "west", Cache: l.cache, Network: &lucky{laptop: l, among: r.westOfCell0()}})
+			defer office.Close()
+			run(office)
+			return time.Since(began)
+		}
+		var id client.BackupID
+		require.Less(t, atWest(func(o nodetest.Office) { id = o.Save(nodetest.Noise(20, backupBytes), backupOptions) }), 100*time.Millisecond)
+		require.Less(t, atWest(func(o nodetest.Office) {
+			nodetest.Restores(o.T, o.Client, id, nodetest.NoiseBytes(20, backupBytes))
+		}), 100*time.Millisecond)
+	})
+}
+
 // pausing calls midway once, when so many bytes have passed.
 type pausing struct {
 	io.ReadWriter
