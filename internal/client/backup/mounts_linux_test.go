@@ -60,7 +60,11 @@ func (g *gateway) paths(filter source.Filter, adjust func(*Job, *source.Disk), p
 	require.NoError(g.t, err)
 	defer disk.Close()
 	job := g.job()
-	job.Tree, job.Paths, job.Note = disk, disk.Named(), func(n Note) { notes = append(notes, n.Kind.String()+" "+n.Path) }
+	job.Tree, job.Paths, job.Note = disk, disk.Named(), func(n Note) {
+		if !isAboutTempDir(g.t, n) {
+			notes = append(notes, n.Kind.String()+" "+n.Path)
+		}
+	}
 	if adjust != nil {
 		adjust(job, disk)
 	}
@@ -68,6 +72,13 @@ func (g *gateway) paths(filter source.Filter, adjust func(*Job, *source.Disk), p
 	require.NoError(g.t, err)
 	require.Equal(g.t, result.Unreadable+result.Torn > 0, g.backups[len(g.backups)-1].incomplete)
 	return notes
+}
+
+// isAboutTempDir reports whether a note takes the random digits of t.TempDir for a time, as they are in one run of 8,000.
+func isAboutTempDir(t testing.TB, n Note) bool {
+	part, found := strings.CutPrefix(n.Reason, `policies take "`)
+	part, _, _ = strings.Cut(part, `"`)
+	return found && strings.HasSuffix(filepath.Dir(t.TempDir()), part)
 }
 
 func accept(job *Job, _ *source.Disk) { job.AllowEmpty = true }
