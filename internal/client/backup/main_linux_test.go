@@ -1,0 +1,12 @@
+package backup
+
+import (
+	"testing"
+
+	"github.com/lockvault/lockvault/internal/tools/needtest"
+)
+
+func TestMain(m *testing.M) {
+	needtest.OwnMounts()
+	m.Run()
+}
