@@ -93,4 +93,7 @@ func (w *Windows) JSON(into any, args ...string) {
 }
 
 // Restart ends every program without a warning, and starts the machine again.
-func (w *Windows) Restart() { w.user.Shell("wineserver -k; wineserver -w; wineserver -p; wineboot") }
+func (w *Windows) Restart() {
+	// Before the first restart the server ends by itself, three seconds after its last program, and -k then fails.
+	w.user.Shell("wineserver -k || true; wineserver -w; wineserver -p; wineboot")
+}
