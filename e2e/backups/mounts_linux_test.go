@@ -33,8 +33,12 @@ func newMachine(t *testing.T, c *e2e.Cluster, script string) machine {
 	return m
 }
 
+// umountOnceFree waits while a mount is busy. A child of a parallel test has a copy of each file that this
+// process had open, until it starts its program.
+const umountOnceFree = `umount() { for point; do timeout 60 sh -c 'until umount "$0"; do sleep 0.1; done' "$point" || return; done; }; `
+
 func (m machine) try(script string) (string, error) {
-	output, err := exec.CommandContext(m.t.Context(), "sh", "-ec", `cd "$0"; umask 022; `+script, m.dir).CombinedOutput()
+	output, err := exec.CommandContext(m.t.Context(), "sh", "-ec", `cd "$0"; umask 022; `+umountOnceFree+script, m.dir).CombinedOutput()
 	return strings.Join(strings.Fields(string(output)), " "), err
 }
 
@@ -68,8 +72,8 @@ func (m machine) restore(dest string, flags ...string) []string {
 	return append([]string{"restore", "latest", m.dir + "/" + dest, "--source", m.source()}, flags...)
 }
 
-// patiently repeats a command until it succeeds. A file system outlives its umount while its FUSE driver runs, or
-// while the mount namespace of another package's test holds a copy of the mount.
+// patiently repeats a command until it succeeds. A file system outlives its umount while its FUSE driver runs,
+// and a loop device while any program has it open.
 func patiently(command string) string {
 	return `timeout 300 sh -c 'until ` + command + `; do sleep 0.1; done'; `
 }

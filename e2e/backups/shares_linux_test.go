@@ -28,7 +28,7 @@ func TestR17_OtherBytesUnderTheSameStampsOnAShareAreSaved(t *testing.T) {
 		start       = `mkdir seed server share; for i in $(seq 10 99); do echo "version1-$i" > seed/$i; done; touch -d 2001-01-01 seed/*
 			truncate -s 4M disk; mkfs.ext4 -q -O ^has_journal -d seed disk
 			for f in / $(seq 10 99); do echo "set_inode_field $f ctime 20020101"; done | debugfs -w disk; ` + serve
-		next = `umount share; until umount server; do sleep 0.1; done; LC_ALL=C sed -i s/version$from-/version$to-/g disk; ` + serve
+		next = `umount share server; LC_ALL=C sed -i s/version$from-/version$to-/g disk; ` + serve
 	)
 	m := newMachine(t, e2e.StartCluster(t), start)
 	saved := func(version string) string {
