@@ -5,6 +5,7 @@ package e2e
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -190,10 +191,15 @@ func (u *User) Status(flags ...string) (status client.Status) {
 	return status
 }
 
-// WaitHealthy returns the status once the cluster is whole again.
-func (u *User) WaitHealthy() client.Status {
+// WaitHealthy returns a status in which the cluster is whole, so that its figures leave out no node.
+// The command asks once more after its wait, and by then a node may be late.
+func (u *User) WaitHealthy() (status client.Status) {
 	u.T.Helper()
-	return u.Status("--wait-healthy", (Patience - 30*time.Second).String())
+	for deadline := time.Now().Add(Patience - 30*time.Second); !status.Healthy; {
+		require.Positive(u.T, time.Until(deadline), "the cluster does not stay healthy: %q", status.Problems)
+		status = u.Status("--wait-healthy", fmt.Sprintf("%.0fs", time.Until(deadline).Seconds()+1))
+	}
+	return status
 }
 
 // BothSites names the sites of a development cluster.
