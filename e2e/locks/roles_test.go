@@ -173,7 +173,7 @@ func quotasHold(c *e2e.Cluster) {
 	laptop.Fails(5, "backup", second, "--source", "laptop") // its chunks are stored, but it would keep them
 	before := c.Status().Sites[0].ChunkBytes
 	require.Equal(c.T, 5, laptop.Pipe(e2e.RandomBytes(13, 64<<20), "backup", "--stdin-name", "flood", "--source", "laptop").Code)
-	require.Less(c.T, c.Status().Sites[0].ChunkBytes-before, uint64(8<<20), "a flood is stopped as it arrives")
+	require.Less(c.T, c.Status().Sites[0].ChunkBytes, before+8<<20, "a flood is stopped as it arrives")
 
 	c.OK("erase", ids[0], "--yes")
 	laptop.Fails(5, "backup", second, "--source", "laptop") // the second backup now answers for the chunks
