@@ -430,3 +430,15 @@ A second tester (a model) read these, which came later.
 
 `TestAHubBoundsTheCallsForAPack` failed 6 of 128 runs, at 45.0 calls a pack. It counted 140 to 385 calls with which the owners compare their shares as they start, and hedged lookups had added about 30 to its 17,750.
 It now waits for the start to end, and its limit is 44.5 in place of 45. In 192 runs the most was 44.23.
+
+## Tests of whole clusters that failed now and then
+
+[The page on them](flaky-cluster-tests.md) has the causes and rates. No demand was lowered.
+
+| Test or rig | Change |
+| --- | --- |
+| Every package that mounts | It runs in a mount namespace of its own. No test changed. |
+| `e2e/backups`, `machine.try` | `umount` waits up to a minute while the mount is busy. |
+| `e2e.User.WaitHealthy` | The status that it returns must itself be healthy, within the same time. |
+| `e2e.Windows.Restart` | Wine's server may have ended already. |
+| `quotasHold` | The same bound, written as a sum, so that a count that falls does not wrap round. |

@@ -1,0 +1,18 @@
+# Tests of whole clusters that failed now and then
+
+## The problem
+
+About one test failed in each whole `go test ./...` on 32 loaded cores, and a different one each time. This page is about those in `e2e/`.
+
+## Causes
+
+| Cause | How it was shown | Fix |
+| --- | --- | --- |
+| Tests in `internal/client` make mount namespaces. Each copies every mount on the machine, and the copy keeps the file system loaded. So `umount` in another package wrote nothing, and a copy of the disk lacked its files. | `TestN37_ACloneWithTheDisksInodeGetsItsOwnBytes/copied_volume` failed once in CI. Beside a loop of `unshare -m sleep 3` it failed 4 times of 4, with the same message. | `needtest.OwnMounts` gives each package that mounts a namespace of its own. Beside the same loop the test passed 7 times of 7. |
+| A child that a parallel test forks holds the process's open files until it starts its program. `umount` just after `DescribeTree` can then find the mount busy. | Found by reading. A small program with those steps met it in 1 of 178 rounds on busy cores. | `umount` waits in `e2e/backups`. |
+| `wineserver -k` fails if the server has ended, as it does three seconds after its last program. A new Windows machine runs `cp` and `ld` in that gap. | Found by reading. Without a server the command exits 1. | That exit is allowed. |
+| `status --wait-healthy` asks again after its wait, and leaves out a node that is late for that. Tests took figures from the answer. | Found by reading. | `WaitHealthy` returns only a healthy status. |
+| `quotasHold` took an unsigned difference of two counts that are usually equal, and cleanup can lower the second. | Found by logging each bound's margin. | It compares with a sum. |
+
+The first cause had been met before, and mended in each test alone: see [T31](bugs/T31-remount-keeps-old-cache.md).
+A namespace only for `e2e/` would have been worse than none, since it would hold the other packages' mounts for minutes.
