@@ -187,6 +187,7 @@ the design moves on, so it may describe code that has gone. The last column says
 | [Changed tests](changed-tests.md) | Whether each test that a fix changed is as strict as before. | |
 | [Power loss](power-loss.md) | File systems that are shut down under load. | |
 | [The manual's warnings](warnings.md) | Each was read for a wrong result, a loss or a leak that it excuses. Twelve did in 0.5.0, and eight more in the pages of 0.6.0. | |
+| [Following the manual](following-the-manual.md) | A model that was new to Lockvault installed a cluster, lost each site and replaced it. All data came back, and the manual was mended in eleven places. | |
 | [What the fixes cost](cost-of-the-fixes.md) | A night of small backups takes a fifth longer than with 0.4.0. | |
 | [The tests' time](test-time.md) | Less building and waiting. The suite takes 13 minutes on two cores, and missed ten. | |
 | [Flaky tests of whole clusters](flaky-cluster-tests.md) | Packages that mount have their own namespaces, and the rig waits for what it had assumed. | |
