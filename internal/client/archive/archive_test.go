@@ -240,17 +240,20 @@ func TestR31_ASecondTryKeepsTheFilesThatAreWhole(t *testing.T) {
 	c, dir := newCluster(t, 1), t.TempDir()
 	c.lost = vault.Ref{Pack: vault.NewPackID(0, 1, 1), Slot: uint16(len(c.sealed) - 2)}
 	require.ErrorIs(t, c.write(t, dir, recipient), vault.Damaged)
-	kept := map[string][]byte{}
+	kept, keptChunks := map[string][]byte{}, 0
 	for n := range 10 {
-		if _, err := os.Stat(filepath.Join(dir, workFolder, progressName(n))); err == nil {
-			kept[dataName(n)] = read(t, dir, dataName(n))
+		if raw, err := os.ReadFile(filepath.Join(dir, workFolder, progressName(n))); err == nil {
+			noted := new(Progress)
+			require.NoError(t, noted.UnmarshalVT(raw))
+			kept[dataName(n)], keptChunks = read(t, dir, dataName(n)), keptChunks+int(noted.File.Chunks)
 		}
 	}
 	require.NotEmpty(t, kept)
 
 	c.lost = vault.Ref{}
 	require.NoError(t, c.write(t, dir, recipient))
-	require.LessOrEqual(t, int(c.read.Load()), len(c.sealed)-3*len(kept))
+	require.GreaterOrEqual(t, keptChunks, 3*len(kept)-2, "only the last file has fewer than three")
+	require.Equal(t, len(c.sealed)-keptChunks, int(c.read.Load()))
 	for name, was := range kept {
 		require.Equal(t, was, read(t, dir, name))
 	}
