@@ -17,13 +17,14 @@ import (
 )
 
 // startCrowd makes large backups of one source, each from a client of its own and a moment after the last.
+// They share no chunk with those of Steered.Save, which would have to wait until the pack that has it is stored.
 func startCrowd(s *nodetest.Steered, count int) (wait func()) {
 	var all sync.WaitGroup
 	for i := range count {
 		own := s.Client(nodetest.SiteNames[i%2])
 		all.Go(func() {
 			time.Sleep(time.Duration(i) * 20 * time.Millisecond)
-			_, err := own.Backup(s.T.Context(), nodetest.Noise(uint64(i), 1100<<10), client.BackupOptions{Source: "greedy"})
+			_, err := own.Backup(s.T.Context(), nodetest.Noise(uint64(100+i), 1100<<10), client.BackupOptions{Source: "greedy"})
 			assert.NoError(s.T, err)
 		})
 	}
