@@ -12,6 +12,7 @@ import (
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
+	"github.com/lockvault/lockvault/internal/stores/index"
 )
 
 // Claims is what a commit uses of a claim.Service.
@@ -30,23 +31,22 @@ func (c *Committer) ClaimsIf(alone bool) Claims {
 	return c.Claims
 }
 
-// The index names a chunk while its pack is still being flushed, so a claim that
-// misses a young pack is repeated. Giving up only costs space.
-const (
-	youngPackAge = 30 * time.Second
-	// LeastPatience and MostPatience bound how long a backup that has lost a race for a chunk waits for the winner's pack.
-	LeastPatience = 400 * time.Millisecond
-	MostPatience  = 5 * time.Second
-)
-
-// TryClaim claims refs that the backup can do without, and returns those that it did not get.
+// TryClaim claims refs that the backup can do without, and returns those that it did not get. The index names a chunk
+// while its pack is still being flushed, so a claim that misses a young pack is repeated. Giving up only costs space.
 func (c *Committer) TryClaim(ctx context.Context, sites Claims, refs refset.Set, epochs vault.Cycles, patience time.Duration) refset.Set {
+	return c.claimWhile(ctx, sites, refs, epochs, patience, func(id vault.PackID) bool { return c.mayBeComing(id, patience) })
+}
+
+// claimWhile repeats the claims on each pack while that is awaited, for patience at most.
+func (c *Committer) claimWhile(
+	ctx context.Context, sites Claims, refs refset.Set, epochs vault.Cycles, patience time.Duration, awaited func(vault.PackID) bool,
+) refset.Set {
 	lost := refset.Set{}
 	_ = pace.Retry(ctx, patience, func() error {
 		missed := sites.Reuse(ctx, refs, epochs)
 		refs = refset.Set{}
 		for id, slots := range missed {
-			if c.mayBeComing(id, patience) && !c.outlivedCleanup(id) {
+			if awaited(id) && !c.outlivedCleanup(id) {
 				refs[id] = slots
 			} else {
 				lost[id] = slots
@@ -64,11 +64,11 @@ func (c *Committer) TryClaim(ctx context.Context, sites Claims, refs refset.Set,
 // mayBeComing reports whether a pack is young enough to wait for. One that has outlasted the wait for a silent node as
 // well is most likely that node's, and whoever sends its chunks again has waited once already.
 func (c *Committer) mayBeComing(id vault.PackID, patience time.Duration) bool {
-	age, silence := time.Since(id.Made()), wire.DefaultPatience
+	age, silence := c.Clock.Now().Sub(id.Made()), wire.DefaultPatience
 	if slices.ContainsFunc(c.Peers.Members(), func(n *site.Node) bool { return wire.Silent(c.Peers.Node(n.NodeID())) }) {
 		silence = wire.SuspectAfter // a rush gives a node up so soon
 	}
-	return age > -youngPackAge && age < patience+silence
+	return age > -index.YoungPackAge && age < patience+silence
 }
 
 var errNotStoredYet = vault.Errorf(vault.Unavailable, "a pack is not stored yet")

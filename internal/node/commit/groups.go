@@ -2,6 +2,7 @@ package commit
 
 import (
 	"context"
+	"iter"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -31,12 +32,18 @@ const (
 
 var joinGroupCall = wire.NewMethod[JoinGroup, JoinedGroup]("gateway.joinGroup", vault.RoleNode, wire.NeedsLeader)
 
-// groups commits unstored candidates, and is the group.Cluster in which they are.
+// groups commits unstored candidates.
 type groups struct {
 	*Committer
 	*queue
 	alone     bool          // its groups are parked
 	twinEpoch atomic.Uint64 // as of the last group
+}
+
+// oneGroup is the group.Cluster of one group.
+type oneGroup struct {
+	*groups
+	began time.Time
 }
 
 func newGroups(c *Committer, alone bool) *groups {
@@ -177,10 +184,11 @@ func (s *groups) Lookup(ctx context.Context, ids []vault.ChunkID) (refs, stale [
 }
 
 func (s *groups) Publish(ctx context.Context, ids []vault.ChunkID, refs, stale []vault.Ref) []vault.Ref {
-	if slices.ContainsFunc(stale, func(ref vault.Ref) bool { return !ref.IsZero() }) {
-		return s.Index.Replace(ctx, ids, stale, refs)
-	}
-	return s.Index.Publish(ctx, ids, refs)
+	return s.Offer(ctx, s.ClaimsIf(s.alone), ids, refs, stale)
+}
+
+func (s oneGroup) Displaced(ctx context.Context, copies iter.Seq2[vault.ChunkID, vault.Ref]) map[vault.Ref]vault.Ref {
+	return s.Committer.Displaced(ctx, s.began, copies)
 }
 
 func (s *groups) Drop(ctx context.Context, ids []vault.ChunkID, refs []vault.Ref) {

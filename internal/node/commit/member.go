@@ -76,8 +76,9 @@ func (c *Committer) commitUnstored(ctx context.Context, b *Candidate) (*api.Comm
 			joined = time.Now()
 			return groups.join(ctx, m, weight)
 		},
-		func(refs refset.Set) refset.Set {
-			return c.TryClaim(ctx, c.ClaimsIf(b.Alone), refs, groups.Epochs(), winnerPatience(time.Since(joined)))
+		func(ids []vault.ChunkID, refs []vault.Ref) refset.Set {
+			loser := Loser{Sites: c.ClaimsIf(b.Alone), Epochs: groups.Epochs(), Since: joined, Patience: winnerPatience(time.Since(joined))}
+			return c.ClaimWinners(ctx, loser, ids, refs)
 		},
 	)
 	if err != nil {

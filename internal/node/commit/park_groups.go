@@ -2,6 +2,7 @@ package commit
 
 import (
 	"context"
+	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
@@ -10,13 +11,14 @@ import (
 
 // loneCluster is the group.Cluster in which small backups are parked (R24). A group takes its usual steps, and those
 // for the twin do nothing. Its commit parks the members, so they share one pack and two entries of the log.
-type loneCluster struct{ *groups }
+type loneCluster struct{ oneGroup }
 
 func (s *groups) cluster() group.Cluster {
+	one := oneGroup{s, time.Now()}
 	if s.alone {
-		return loneCluster{s}
+		return loneCluster{one}
 	}
-	return s
+	return one
 }
 
 func (c *Committer) groupsIf(alone bool) *groups {

@@ -94,8 +94,7 @@ func (p *putting) run(ctx context.Context, drafts [][]byte) ([]vault.Ref, error)
 		err = p.store(ctx, fresh)
 	}
 	if err == nil {
-		// The winners began their flush before this one, so this one's time is a fair measure.
-		err = p.settleRaces(ctx, min(max(time.Since(began), commit.LeastPatience), commit.MostPatience))
+		err = p.settleRaces(ctx, began)
 	}
 	if !slices.Equal(assumed, p.refs) {
 		return p.refs[:sent], err
@@ -155,12 +154,7 @@ func (p *putting) offer(ctx context.Context, places []int) offered {
 
 func (p *putting) publish(ctx context.Context, o offered) {
 	ids, own := pick(p.chunks, o.places, idOf), pick(p.own, o.places, whole)
-	var winners []vault.Ref
-	if slices.ContainsFunc(o.stale, func(ref vault.Ref) bool { return !ref.IsZero() }) {
-		winners = p.Index.Replace(ctx, ids, o.stale, own)
-	} else {
-		winners = p.Index.Publish(ctx, ids, own)
-	}
+	winners := p.Committer.Offer(ctx, p.Committer.ClaimsIf(p.how.alone), ids, own, o.stale)
 	for i, at := range o.places {
 		p.refs[at] = winners[i]
 	}
@@ -179,6 +173,18 @@ func (p *putting) await(ctx context.Context, pending *packs.Pending, o offered) 
 	if p.liveAfter = p.liveAfter.Min(liveAfter); time.Since(o.at) > index.Grace {
 		p.publish(ctx, o) // the first entries may have been purged
 	}
+	displaced := p.Committer.Displaced(ctx, o.at, func(yield func(vault.ChunkID, vault.Ref) bool) {
+		for _, at := range o.places {
+			if p.refs[at] == p.own[at] && !yield(p.chunks[at].ID, p.own[at]) {
+				return
+			}
+		}
+	})
+	for _, at := range o.places {
+		if winner, ok := displaced[p.refs[at]]; ok {
+			p.refs[at] = winner
+		}
+	}
 	return nil
 }
 
@@ -187,16 +193,25 @@ func (p *putting) withdraw(ctx context.Context, o offered) {
 }
 
 // settleRaces claims the rivals, which makes the put's own copies garbage. Where it cannot, it offers its own in their place.
-func (p *putting) settleRaces(ctx context.Context, patience time.Duration) error {
+func (p *putting) settleRaces(ctx context.Context, began time.Time) error {
 	isRival := func(at int) bool { return p.refs[at] != p.own[at] }
 	open := p.placesWhere(isRival)
 	if len(open) == 0 {
 		return nil
 	}
 	p.liveAfter = p.liveAfter.Min(p.epochs)
+	// The winners began their flush before this one, so this one's time is a fair measure.
+	patience := min(max(time.Since(began), commit.LeastPatience), commit.MostPatience)
+	loser := commit.Loser{Sites: p.Committer.ClaimsIf(p.how.alone), Epochs: p.epochs, Since: began, Patience: patience}
 	for round := 0; round < raceRounds && len(open) > 0; round++ {
-		rivals := refset.Of(pick(p.refs, open, whole)...)
-		missed := p.Committer.TryClaim(ctx, p.Committer.ClaimsIf(p.how.alone), rivals, p.epochs, patience)
+		rivals := pick(p.refs, open, whole)
+		missed := p.Committer.ClaimWinners(ctx, loser, pick(p.chunks, open, idOf), rivals)
+		if ctx.Err() != nil { // its misses say nothing about the rivals
+			return vault.Errorf(vault.Unavailable, "claim chunks: %v", context.Cause(ctx))
+		}
+		for i, at := range open {
+			p.refs[at] = rivals[i]
+		}
 		var stored, unstored []int
 		for _, at := range open {
 			if missed.Has(p.refs[at]) && p.own[at].IsZero() {

@@ -2,6 +2,7 @@ package group_test
 
 import (
 	"context"
+	"iter"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -39,6 +40,10 @@ func (*homeAndTwin) Store(context.Context, vault.PackID, []pack.Chunk) (cycles v
 
 func (*homeAndTwin) Publish(_ context.Context, _ []vault.ChunkID, refs, _ []vault.Ref) []vault.Ref {
 	return refs
+}
+
+func (*homeAndTwin) Displaced(context.Context, iter.Seq2[vault.ChunkID, vault.Ref]) map[vault.Ref]vault.Ref {
+	return nil
 }
 
 func (h *homeAndTwin) Propose(ctx context.Context, command *catalog.Command) ([]byte, error) {

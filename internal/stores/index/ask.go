@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/site"
@@ -64,6 +65,8 @@ func (s *Service) find(ctx context.Context, o op, ids []byte) answers {
 	for i, from := range again.from {
 		if answer := got.at(int(from)); far.status(i) == sure {
 			copy(answer, far.at(i)) // a miss too, since an offer that has yet to arrive there may lose
+		} else if answer.ref(0).IsZero() || far.ref(i).IsZero() {
+			answer.set(0, max(answer.status(0), far.status(i)), vault.Ref{}, 0) // a rival may yet come first at the other hub
 		} else {
 			copy(answer, better(answer, far.at(i)))
 		}
@@ -76,7 +79,12 @@ func (s *Service) settle(_ context.Context, o op, rows []byte) answers {
 	// The pack is stored even if its caller gives up.
 	ctx, cancel := context.WithTimeout(s.life, site.CallTimeout)
 	defer cancel()
+	began := time.Now()
 	got := s.offerAtBothSites(ctx, o, rows)
+	// A rival may have gone on without the hub that was late. The other one then has its result.
+	if time.Since(began) > site.LagAfter/2 && differ(got[0], got[1]) {
+		got = s.offerAtBothSites(ctx, o, rows)
+	}
 	out := got[0]
 	for i, row := range o.each(rows) {
 		copy(out.at(i), better(got[0].at(i), got[1].at(i)))
@@ -86,6 +94,16 @@ func (s *Service) settle(_ context.Context, o op, rows []byte) answers {
 	}
 	s.record(refAt(rows[idBytes:]).Pack, recordsOf(o, rows, out))
 	return out
+}
+
+// differ reports whether two hubs have each heard of another offer first, for any chunk.
+func differ(a, b answers) bool {
+	for i := range len(a) / answerBytes {
+		if a.status(i) == unsure && b.status(i) == unsure && a.ref(i) != b.ref(i) {
+			return true
+		}
+	}
+	return false
 }
 
 // gapOf returns the gap that a row leaves by not arriving.

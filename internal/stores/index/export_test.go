@@ -17,6 +17,8 @@ func (s *Service) ForgetOffers() {
 
 func IsOffer(request wire.Message) bool { return isOp(request, opAdd) }
 
+func IsRecord(request wire.Message) bool { return isOp(request, opRecord) }
+
 func IsNudge(request wire.Message) bool { return isOp(request, opNudge) }
 
 func isOp(request wire.Message, o op) bool {

@@ -2,6 +2,7 @@ package index
 
 import (
 	"context"
+	"encoding/binary"
 	"math"
 
 	"github.com/lockvault/lockvault/internal/base/batch"
@@ -29,7 +30,12 @@ type known struct {
 	ref          vault.Ref
 	winningSlots uint16
 	standing
+	// ousted is the tag of the copy that ref has replaced, or zero.
+	ousted uint16
 }
+
+// tagOf is never zero, and tells nearly all packs apart.
+func tagOf(ref vault.Ref) uint16 { return binary.BigEndian.Uint16(ref.Pack[12:]) | 1 }
 
 func (k known) status() status {
 	if k.standing == offered {
@@ -149,7 +155,10 @@ func (o *offers) offer(kind op, rows []byte) answers {
 		for i, row := range kind.each(rows) {
 			k, _ := o.get(vault.ChunkID(row))
 			if k.ref.IsZero() || kind == opReplace && k.ref == refAt(row[pairBytes:]) {
-				k = known{ref: refAt(row[idBytes:]), standing: offered}
+				if !k.ref.IsZero() {
+					k.ousted = tagOf(k.ref)
+				}
+				k.ref, k.winningSlots, k.standing = refAt(row[idBytes:]), 0, offered
 				o.put(vault.ChunkID(row), k)
 			}
 			out.set(i, k.status(), k.ref, k.winningSlots)
@@ -163,14 +172,14 @@ func (o *offers) record(rows []byte) {
 	o.inTurn(func() {
 		for _, row := range opRecord.each(rows) {
 			id, ref := vault.ChunkID(row), refAt(row[idBytes:])
-			switch result := resultOf(row); result {
-			case lostRace:
-			case rivalWon:
-				if k, _ := o.get(id); k.standing != won { // a later winner may have replaced the rival
-					o.put(id, known{ref: ref, standing: won})
-				}
-			default:
-				o.put(id, known{ref, result, won})
+			k, _ := o.get(id)
+			switch result := resultOf(row); {
+			case result == lostRace:
+			case ref != k.ref && tagOf(ref) == k.ousted: // its sender has stalled, and knows nothing of the replacement
+			case result != rivalWon:
+				o.put(id, known{ref, result, won, k.ousted})
+			case k.standing != won: // a later winner may have replaced the rival
+				o.put(id, known{ref, 0, won, k.ousted})
 			}
 		}
 	})
