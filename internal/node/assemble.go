@@ -210,12 +210,11 @@ func (n *node) openSettings() (err error) {
 	escrow.Register(n.peers, n.server, n.cell, n.logger)
 	n.settings, err = settings.New(settings.Config{
 		Peers: n.peers, Server: twinChecked{n}, Log: n.cell, FS: n.host.FS, Dir: n.dir(settingsDir), Logger: n.logger,
-		Records:       n.replica,
-		ForOldClients: n.quotas().ForOldClients,
-		Trail:         trailOf{n},
-		Open:          func() bool { return n.rebuild.Compared() },
-		ReachLevel:    n.level.Reach,
-		Dial:          n.peers.Dial,
+		Records:    n.replica,
+		Trail:      trailOf{n},
+		Open:       func() bool { return n.rebuild.Compared() },
+		ReachLevel: n.level.Reach,
+		Dial:       n.peers.Dial,
 		OnChange: func(m *site.Map) {
 			if n.config.Lend {
 				return

@@ -10,6 +10,8 @@ Fixed. A node of another release gives exit 5, and the error names the releases.
 
 **Fix.** Releases before 0.5.0 are refused at the hello, where they find no common protocol. A node of 0.5.0 offers just what a client of 0.5.0 does, and those are still served. So it gets through the handshake, and each of its calls is refused as unavailable, with the reason. A caller that is refused at the hello says that the node may run an earlier release.
 
+Since 0.8.0 no program of 0.5.0 is served. A node still gets *unavailable*, and a client is told to upgrade.
+
 **Cost.** None is known.
 
-**Tests.** `TestAPeerOfTheLastReleaseIsServedOnlyIfItIsAClient` in `wire`, and `TestOnlyThisReleaseAndClientsOfTheLastGetThroughTheHandshake` in `pki`.
+**Tests.** `TestAProgramOfTheFormerProtocolIsToldToUpgrade` in `wire`, and `TestOnlyThisProtocolAndTheFormerGetThroughTheHandshake` in `pki`.

@@ -24,6 +24,9 @@ const (
 // Protocol is what this release agrees on in a TLS handshake. Later releases keep it, and differ by level.
 const Protocol = "lockvault/5"
 
+// FormerProtocol is that of release 0.5.0. A node agrees on it only to tell the caller to upgrade.
+const FormerProtocol = "lockvault/4"
+
 var (
 	// Release is the release that this source is, or leads up to.
 	Release = "0.8.0"

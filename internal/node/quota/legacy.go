@@ -60,17 +60,6 @@ func (o *Old) Over(state rsm.Reader) rsm.Reader {
 	return made
 }
 
-// ForOldClients returns a map with the quotas in it, where clients of 0.5.0 list them from.
-func (l Limits) ForOldClients(m *site.Map) *site.Map {
-	quotas := all(l())
-	if len(quotas)+len(m.Quotas) == 0 {
-		return m
-	}
-	m = m.CloneVT()
-	m.Quotas = quotas
-	return m
-}
-
 // convert comes before any other change to the quotas.
 func (o *Old) convert(ctx context.Context, store *recordstore.Store) error {
 	if len(o.Settings.Map().Quotas) == 0 {

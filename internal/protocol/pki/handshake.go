@@ -11,9 +11,6 @@ import (
 // postQuantum keeps recorded traffic, which holds backups' keys, from a quantum computer.
 const postQuantum = tls.SecP256r1MLKEM768
 
-// acceptedProtocols let in the clients of 0.5.0. Earlier releases are refused at their hello.
-var acceptedProtocols = []string{vault.Protocol, "lockvault/4"}
-
 var (
 	fullExchanges    = []tls.CurveID{postQuantum}
 	resumedExchanges = []tls.CurveID{tls.CurveP256}
@@ -37,7 +34,7 @@ func (t *Trust) ClientTLSAt(own *Credential, date int64) *tls.Config {
 }
 
 func (t *Trust) serverTLS(date func() int64) *tls.Config {
-	config := baseTLS(fullExchanges, acceptedProtocols...)
+	config := baseTLS(fullExchanges, vault.Protocol, vault.FormerProtocol)
 	config.ClientAuth = tls.RequireAnyClientCert
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		if err := verify(state.PeerCertificates, x509.VerifyOptions{Roots: t.anyone, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}); err != nil {

@@ -23,7 +23,7 @@ func asPrevious(config *tls.Config, offered []string) *tls.Config {
 	return config
 }
 
-func TestOnlyThisReleaseAndClientsOfTheLastGetThroughTheHandshake(t *testing.T) {
+func TestOnlyThisProtocolAndTheFormerGetThroughTheHandshake(t *testing.T) {
 	c := newCluster(t, 1)
 	server, dialler := c.node(t, 0).ServerTLS(), c.node(t, 0).ClientTLS()
 	client := c.ClientTLS(issue(t, c.issuer, vault.Identity{Roles: vault.RoleRestore}))

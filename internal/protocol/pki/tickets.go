@@ -67,7 +67,8 @@ func (t Tickets) resuming(conn Resumable) *tls.Config {
 
 func (t Tickets) seal(state tls.ConnectionState, session *tls.SessionState) ([]byte, error) {
 	client, err := Identify(state.PeerCertificates[0])
-	if err != nil || client.Has(vault.RoleNode) { // any node could forge a node's
+	// Any node could forge a node's ticket. A resumed session names no protocol, and so would let an old client in.
+	if err != nil || client.Has(vault.RoleNode) || state.NegotiatedProtocol == vault.FormerProtocol {
 		return noTicket, nil //nolint:nilerr // the caller is told of a bad certificate after the handshake
 	}
 	if t.Fetch != nil && !t.Keys.CanSeal() {

@@ -216,21 +216,26 @@ func TestOnlyAPostQuantumHandshakeEarnsATicket(t *testing.T) {
 	})
 }
 
-func TestAPeerOfTheLastReleaseIsServedOnlyIfItIsAClient(t *testing.T) {
-	withSessions(t, func(t *testing.T, c *cluster, _ *server, _ *visitor) {
-		as := func(id vault.Identity, protocols ...string) error {
-			config := c.poolConfig(id)
-			config.TLS.NextProtos, config.TLS.VerifyConnection = protocols, nil
-			pool := wire.NewPool(config)
+func TestAProgramOfTheFormerProtocolIsToldToUpgrade(t *testing.T) {
+	withSessions(t, func(t *testing.T, c *cluster, _ *server, laptop *visitor) {
+		offering := func(config *tls.Config, protocol string) error {
+			verify := config.VerifyConnection
+			config.NextProtos, config.VerifyConnection = []string{protocol}, func(state tls.ConnectionState) error {
+				state.NegotiatedProtocol = vault.Protocol // each release is content with its own
+				return verify(state)
+			}
+			pool := wire.NewPool(wire.PoolConfig{Network: c.network, TLS: config, Identify: pki.Identify})
 			defer pool.Close()
 			return call(t, echo, pool.At("a", 1))
 		}
-		laptop := vault.Identity{Name: "laptop", Roles: vault.AnyUser, Source: "laptop"}
-		require.NoError(t, as(laptop, "lockvault/4", "lockvault/3"))
-		require.ErrorIs(t, as(laptop, "lockvault/3"), vault.Unavailable)
-		err := as(nodeIdentity(2), "lockvault/4", "lockvault/3")
-		require.ErrorIs(t, err, vault.Unavailable)
-		require.ErrorContains(t, err, "upgrade all nodes together")
+		err := offering(laptop.Begin(1), vault.FormerProtocol)
+		require.ErrorIs(t, err, vault.Failed)
+		require.ErrorContains(t, err, "upgrade this client")
+		require.Nil(t, laptop.Resume(1), "a ticket would let it in the next time")
+		require.ErrorIs(t, offering(laptop.Begin(1), "lockvault/3"), vault.Unavailable)
+		require.ErrorIs(t, offering(c.poolConfig(nodeIdentity(2)).TLS, vault.FormerProtocol), vault.Unavailable)
+		require.NoError(t, offering(laptop.Begin(1), vault.Protocol))
+		require.NotNil(t, laptop.Resume(1))
 	})
 }
 

@@ -156,8 +156,5 @@ func (s *Service) serveConfirm(ctx context.Context, _ *vault.Identity, request *
 func (s *Service) serveCurrent(ctx context.Context, _ *vault.Identity, _ *api.GetMapRequest) (*api.GetMapReply, error) {
 	alone := !s.config.Open()
 	m, err := s.readCurrent(ctx)
-	if err == nil && s.config.ForOldClients != nil {
-		m = s.config.ForOldClients(m)
-	}
 	return &api.GetMapReply{Map: m, Alone: alone}, err
 }

@@ -36,8 +36,6 @@ type Config struct {
 	Trail  requests.Trail
 	// Records is this node's copy of the records.
 	Records *recordstore.Replica
-	// ForOldClients, which may be nil, puts into a map what clients of 0.5.0 look for there.
-	ForOldClients func(*site.Map) *site.Map
 	// OnChange is given each newer map, in order, and must hand it to Peers. New may call it.
 	OnChange func(*site.Map)
 	// ReachLevel must succeed before a map of a higher format level is used.

@@ -21,10 +21,7 @@ import (
 	"github.com/lockvault/lockvault/internal/log/records"
 	"github.com/lockvault/lockvault/internal/log/requests"
 	"github.com/lockvault/lockvault/internal/log/rsm"
-	"github.com/lockvault/lockvault/internal/protocol/api"
-	"github.com/lockvault/lockvault/internal/protocol/pki"
 	"github.com/lockvault/lockvault/internal/protocol/site"
-	"github.com/lockvault/lockvault/internal/protocol/wire"
 	"github.com/lockvault/lockvault/internal/stores/settings"
 	"github.com/lockvault/lockvault/internal/tools/disktest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
@@ -313,7 +310,7 @@ func TestAConversionThatIsCancelledLosesNothingOfTheMaps(t *testing.T) {
 	}
 }
 
-func TestTheMapsQuotasHoldUntilTheyAreRecordsAndOldClientsListThem(t *testing.T) {
+func TestTheMapsQuotasHoldUntilTheyAreRecords(t *testing.T) {
 	stored, removed := client.Quota{Sources: "ward*", Bytes: 20 << 10}, client.Quota{Sources: "removed", Bytes: 1}
 	nodetest.WithSteered(t, 2, func(t *testing.T, s *nodetest.Steered) {
 		ctx := t.Context()
@@ -332,15 +329,6 @@ func TestTheMapsQuotasHoldUntilTheyAreRecordsAndOldClientsListThem(t *testing.T)
 			requireQuotas(s, stored)
 			_, err = s.Client("").Backup(ctx, nodetest.Noise(1, 100<<10), client.BackupOptions{Source: "ward-1"})
 			require.ErrorContains(t, err, "quota")
-
-			cfg, err := s.Secrets.Client(vault.Identity{Name: "old", Roles: vault.RoleAuditor})
-			require.NoError(t, err)
-			pool, node := wire.NewPool(wire.PoolConfig{Network: &s.Network, TLS: cfg.ClientTLS(), Identify: pki.Identify}), s.Site(1)[0].Config.Self()
-			current, err := api.CurrentMap.Call(ctx, pool.At(node.Address, node.NodeID()), new(api.GetMapRequest))
-			pool.Close()
-			require.NoError(t, err)
-			require.Len(t, current.Map.Quotas, 1)
-			require.Equal(t, stored.Bytes, current.Map.Quotas[0].Bytes)
 			time.Sleep(time.Minute)
 		}
 		for _, m := range s.Machines {
