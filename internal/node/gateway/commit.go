@@ -91,6 +91,10 @@ func (g *Gateway) makeDurable(ctx context.Context, u *upload, request *api.Commi
 	if err := cmp.Or(checkManifest(manifest), manifest.GetObject().Check(u.Source)); err != nil {
 		return nil, err
 	}
+	// An import has its first manifest. Only an upload that began at level 3 keeps its source, and its client then got that map.
+	if request.Past == nil && u.KeepsSource && g.isFromOldClient(manifest) {
+		return nil, errOldClient
+	}
 	joined, err := g.join(ctx, u)
 	if err != nil {
 		return nil, err

@@ -67,6 +67,9 @@ func (b *saving) check(ctx context.Context) (err error) {
 	if r.Manifest.Object.HasRivals() || r.Manifest.Object != nil && b.Alone {
 		return errNotSmall
 	}
+	if g.isFromOldClient(r.Manifest) { // or the upgrade was finished since its Hello, which an upload sorts out
+		return errNotSmall
+	}
 	if b.Terms, err = g.Objects.Terms(ctx, b.From, b.Upload, r.Manifest.Object); err != nil {
 		return err
 	}
