@@ -34,28 +34,16 @@ func (b *Bucket) SetHold(ctx context.Context, o *api.StoredObject, on bool) erro
 	if on {
 		action = api.ObjectChange_HOLD
 	}
-	err := b.Change(ctx, o.Backup.Id, &api.ObjectChange{Action: action})
-	if kind := vault.KindOf(err); !b.session.guarded() && (kind == vault.Failed || kind == vault.NotFound) {
-		return b.unlessSoAlready(ctx, o, on, err)
-	}
-	return err
+	return b.Change(ctx, o.Backup.Id, &api.ObjectChange{Action: action})
 }
 
 // Confirm returns once a version that an earlier request has made is as safe as Put would have left it.
 func (b *Bucket) Confirm(ctx context.Context, o *api.StoredObject) error {
-	if err := b.confirmCommit(ctx, o); err != nil || o.Object.KeyName != "" { // then its commit has carried its hold
+	err := b.finish(ctx, &api.FindObjectRequest{Name: o.Object.Name(), Version: o.Backup.Id})
+	if err != nil || o.Object.KeyName != "" { // then its commit has carried its hold
 		return err
 	}
 	return b.placeFirstHold(ctx, o)
-}
-
-func (b *Bucket) confirmCommit(ctx context.Context, o *api.StoredObject) error {
-	return b.finish(ctx, &api.FindObjectRequest{Name: o.Object.Name(), Version: o.Backup.Id})
-}
-
-// erase counts another's erasure as its own. The home answers only once that is complete.
-func (b *Bucket) erase(ctx context.Context, id []byte) error {
-	return unlessGone(b.Change(ctx, id, &api.ObjectChange{Action: api.ObjectChange_ERASE}))
 }
 
 func unlessGone(err error) error {
@@ -81,7 +69,7 @@ func (b *Bucket) eraseOrHide(ctx context.Context, id []byte, aborts bool) error 
 // AbortUpload ends a multipart upload, which then never becomes a version. It fails with ErrNoUpload if that has ended already.
 func (b *Bucket) AbortUpload(ctx context.Context, upload []byte) (err error) {
 	_ = pace.Retry(ctx, remote.ElectionPatience, func() error { // err has the outcome
-		err = b.eraseOrHide(ctx, upload, b.session.guarded())
+		err = b.eraseOrHide(ctx, upload, true)
 		if vault.KindOf(err) == vault.Busy { // a completion is undecided
 			return err
 		}
@@ -156,7 +144,7 @@ func (b *Bucket) DeleteVersion(ctx context.Context, key, version []byte, check C
 func (b *Bucket) Delete(ctx context.Context, key []byte, check Check) (marker *api.StoredObject, _ error) {
 	o := &api.Object{Key: key, DeleteMarker: true}
 	if b.Versioning == api.Bucket_NEVER {
-		_, err := b.eraseUnversioned(ctx, deletion{name: o.Name(), check: check, unlessVersioned: b.session.guarded()})
+		_, err := b.eraseUnversioned(ctx, deletion{name: o.Name(), check: check, unlessVersioned: true})
 		if !api.RefusedWith(err, api.ErrVersioned) {
 			return nil, err
 		}

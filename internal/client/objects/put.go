@@ -35,12 +35,13 @@ type Put struct {
 // Put returns once the object is durable at both sites. A version then has the hold that it asks for, and its own lock or
 // else its bucket's. It fails with ErrCondition, ErrNoBucket or ErrNoUpload, among others.
 func (b *Bucket) Put(ctx context.Context, put *Put) (*api.StoredObject, error) {
+	if err := b.session.checkLevel(ctx); err != nil {
+		return nil, err
+	}
 	o, config := put.Object, b.session.config
 	o.Versioned = o.Kind == api.Object_UPLOAD || o.Kind == api.Object_VERSION && b.Versioning == api.Bucket_ENABLED
 	body := &body{reader: cmp.Or[io.Reader](put.Body, new(bytes.Reader)), finish: put.Finish}
-	if !b.session.guarded() {
-		body.finish = b.unlessChanged(ctx, put.Finish)
-	} else if o.LegalHold {
+	if o.LegalHold {
 		o.KeyName = b.session.Key.Name
 	}
 	job := &backup.Job{
@@ -72,12 +73,11 @@ func (b *Bucket) Put(ctx context.Context, put *Put) (*api.StoredObject, error) {
 	case err != nil:
 		return nil, err
 	}
-	stored := &api.StoredObject{Backup: made.Listing, Object: o}
 	if made.Versioned == nil {
-		return stored, b.finishUnguarded(ctx, stored)
+		return nil, vault.Errorf(vault.Unknown, "the object is saved, but by a node that had yet to learn of the cluster's format level")
 	}
 	o.Versioned = *made.Versioned
-	return stored, nil
+	return &api.StoredObject{Backup: made.Listing, Object: o}, nil
 }
 
 // hasEnded reports whether an object is of a multipart upload that is known to be over.

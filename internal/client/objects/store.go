@@ -10,8 +10,6 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"golang.org/x/time/rate"
-
 	"github.com/lockvault/lockvault/internal/base/batch"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/cache"
@@ -40,10 +38,8 @@ type Config struct {
 
 // Store is safe for concurrent use.
 type Store struct {
-	config Config
-	// levelChecks paces watchLevel.
-	levelChecks *rate.Limiter
-	lookups     *batch.Batcher[*api.BucketsRequest, *api.BucketsReply]
+	config  Config
+	lookups *batch.Batcher[*api.BucketsRequest, *api.BucketsReply]
 }
 
 // maxNameBytes is more than any bucket's name or access key has.
@@ -53,7 +49,7 @@ var lookupLimits = batch.Limits{InFlight: 2, BatchWeight: 1024, QueueWeight: 1 <
 
 // New returns a Store.
 func New(config Config) *Store {
-	s := &Store{config: config, levelChecks: rate.NewLimiter(levelChecksPerSecond, 1)}
+	s := &Store{config: config}
 	s.lookups = batch.New(lookupLimits, s.lookUpAll)
 	return s
 }
@@ -72,9 +68,6 @@ func (s *Store) lookUpAll(requests []*api.BucketsRequest) ([]*api.BucketsReply, 
 	ctx, cancel := context.WithTimeout(context.Background(), remote.OverloadPatience)
 	defer cancel()
 	reply, err := s.read(ctx, all)
-	if err == nil {
-		s.watchLevel(ctx)
-	}
 	return slices.Repeat([]*api.BucketsReply{reply}, len(requests)), err
 }
 
@@ -135,8 +128,18 @@ func (s *Session) fetchBucket(ctx context.Context, name string) (*Bucket, error)
 	return nil, ErrNoBucket
 }
 
-// guarded reports whether the cluster's logs judge objects by their buckets and their multipart uploads.
-func (s *Store) guarded() bool { return s.config.Cluster.Map().Level() >= vault.GuardLevel }
+// checkLevel keeps a put from nodes of earlier releases that would commit it without judging it.
+func (s *Store) checkLevel(ctx context.Context) error {
+	m := s.config.Cluster.Map()
+	if api.CheckObjectLevel(m.Level()) == nil {
+		return nil
+	}
+	m, err := s.config.Cluster.Refresh(ctx)
+	if err != nil {
+		return vault.NoEffect(err)
+	}
+	return api.CheckObjectLevel(m.Level())
+}
 
 // Buckets returns all that the key may use, in the order of their names.
 func (s *Session) Buckets(ctx context.Context) ([]*api.Bucket, error) {
@@ -156,11 +159,8 @@ func (s *Session) ChangeBucket(ctx context.Context, action api.BucketChange_Acti
 		}
 	}
 	err := s.config.ChangeBucket(ctx, &api.BucketChange{Action: action, Bucket: bucket, KeyName: s.Key.Name})
-	switch kind := vault.KindOf(err); {
-	case kind == vault.NotFound:
+	if vault.KindOf(err) == vault.NotFound {
 		return ErrNoBucket
-	case kind == vault.Locked && creates && !s.guarded():
-		return s.unlessExists(ctx, bucket, err)
 	}
 	return err
 }

@@ -5,6 +5,7 @@
 package buckets
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -121,7 +122,7 @@ func (s *service) change(ctx context.Context, from *vault.Identity, change *api.
 	if err := catalog.CheckName("S3 key", change.KeyName); err != nil {
 		return nil, err
 	}
-	if err := s.CheckLock(from, asked.DefaultLock()); err != nil {
+	if err := cmp.Or(api.CheckObjectLevel(s.Peers.Map().Level()), s.CheckLock(from, asked.DefaultLock())); err != nil {
 		return nil, err
 	}
 	request, err := requests.For(from, change)

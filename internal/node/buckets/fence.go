@@ -22,9 +22,6 @@ var fenceCall = wire.NewMethod[api.Bucket, api.Empty]("buckets.fence", vault.Rol
 
 // enforce returns once nothing can take effect that was judged by a bucket's earlier settings. Otherwise it fails as Unknown.
 func (s *service) enforce(ctx context.Context, name string) error {
-	if s.Peers.Map().Level() < vault.GuardLevel {
-		return nil
-	}
 	b, err := s.bucket(ctx, name)
 	if b != nil { // one that is deleted was fenced as it began to close
 		err = s.fenceAtBothSites(ctx, b)

@@ -19,8 +19,8 @@ func (s *Service) change(ctx context.Context, from *vault.Identity, request *api
 	if err := catalog.CheckName("S3 key", request.KeyName); err != nil {
 		return nil, err
 	}
-	if (request.Aborts || request.UnlessVersioned) && !s.guarded() {
-		return nil, errLevelLags
+	if err := s.checkLevel(); err != nil {
+		return nil, err
 	}
 	id := vault.BackupID(request.Backup)
 	change := &twin.Change{
@@ -80,7 +80,7 @@ func (s *Service) complete(ctx context.Context, from *vault.Identity, request *a
 		in.Amendment = &catalog.ObjectState{SealedTags: sealed}
 		return err
 	default:
-		in.Hold, in.OrAlready = holdBy(in.By), s.guarded()
+		in.Hold, in.OrAlready = holdBy(in.By), true
 	}
 	return nil
 }

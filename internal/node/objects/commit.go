@@ -24,11 +24,8 @@ func (s *Service) Terms(ctx context.Context, from *vault.Identity, u *catalog.Up
 	if u.Alone {
 		return nil, vault.Errorf(vault.Invalid, "an object cannot be parked")
 	}
-	if !s.guarded() {
-		if object.KeyName != "" {
-			return nil, errLevelLags
-		}
-		return nil, nil
+	if err := s.checkLevel(); err != nil {
+		return nil, err
 	}
 	bucket, fence, err := s.Buckets.ReadToCommit(ctx, u.Source)
 	if err != nil {
@@ -56,7 +53,7 @@ func (s *Service) Terms(ctx context.Context, from *vault.Identity, u *catalog.Up
 
 // Versioned returns CommitReply.Versioned for an object that has been committed, perhaps by an earlier try.
 func (s *Service) Versioned(id vault.BackupID, object *api.Object) *bool {
-	if !s.guarded() {
+	if s.checkLevel() != nil { // a node of an earlier release has committed it, and judged nothing
 		return nil
 	}
 	versioned := object.Versioned
@@ -67,9 +64,6 @@ func (s *Service) Versioned(id vault.BackupID, object *api.Object) *bool {
 	})
 	return &versioned
 }
-
-// errLevelLags answers an endpoint that has heard of the end of an upgrade before this node has.
-var errLevelLags = vault.Errorf(vault.Unavailable, "this node has yet to learn of the cluster's new format level")
 
 func firstHold(from *vault.Identity, object *api.Object) (*api.Hold, error) {
 	if object.KeyName == "" {

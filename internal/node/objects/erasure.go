@@ -38,7 +38,7 @@ func (s *Service) PrepareErasure(ctx context.Context, b *catalog.Backup, change 
 			return err
 		}
 	}
-	if s.guarded() {
+	if s.Peers.Map().Level() >= vault.GuardLevel {
 		in.OtherNames = s.otherNames(ctx, b)
 	}
 	return nil

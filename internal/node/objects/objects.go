@@ -93,8 +93,7 @@ func (s *Service) begin() error {
 	return nil
 }
 
-// guarded reports whether the logs judge objects by their buckets and their multipart uploads.
-func (s *Service) guarded() bool { return s.Peers.Map().Level() >= vault.GuardLevel }
+func (s *Service) checkLevel() error { return api.CheckObjectLevel(s.Peers.Map().Level()) }
 
 func checkReader(from *vault.Identity, source string) error {
 	if !from.MayRead(source) {

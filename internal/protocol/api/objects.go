@@ -115,3 +115,12 @@ func Unchanged(newest *Object) *Condition {
 	}
 	return &Condition{Match: newest.Etag}
 }
+
+// CheckObjectLevel refuses changes to buckets and objects until the logs can judge them. Reads need no level.
+// The error is Unavailable, since a node may only have yet to hear of the upgrade's end.
+func CheckObjectLevel(level vault.Level) error {
+	if level < vault.GuardLevel {
+		return vault.Errorf(vault.Unavailable, "buckets are read-only at format level %d: run `lockvault upgrade finish`", level)
+	}
+	return nil
+}

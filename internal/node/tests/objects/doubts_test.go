@@ -11,7 +11,6 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/client/objects"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
@@ -35,14 +34,8 @@ func (s *store) heal() {
 	s.Healthy()
 }
 
-func atBothLevels(t *testing.T, test func(*testing.T, *store)) {
-	for _, level := range []vault.Level{vault.GuardLevel - 1, vault.GuardLevel} {
-		t.Run(fmt.Sprint("level ", level), func(t *testing.T) { withStoreAt(t, level, test) })
-	}
-}
-
 func TestG4_ARepeatedCompletionNeedsBothSites(t *testing.T) {
-	atBothLevels(t, func(t *testing.T, s *store) {
+	withStore(t, func(t *testing.T, s *store) {
 		s.lockByDefault()
 		put := s.beginUpload("k", "v").completion()
 		put.Object.LegalHold = true
@@ -62,7 +55,7 @@ func TestG4_ARepeatedCompletionNeedsBothSites(t *testing.T) {
 }
 
 func TestG4_AHoldThatSeemsToStandIsPlacedAllTheSame(t *testing.T) {
-	atBothLevels(t, func(t *testing.T, s *store) {
+	withStore(t, func(t *testing.T, s *store) {
 		version := s.mustPut(s.east, text("k", "v"))
 		for _, on := range []bool{false, true, true} {
 			require.NoError(t, s.west.SetHold(t.Context(), version, on))
@@ -132,17 +125,24 @@ func TestG8_ALostKeyStopsOnlyTheListingsThatMightIncludeIt(t *testing.T) {
 	})
 }
 
-func TestG1_BelowTheLevelAPutIsRefusedIfItsBucketHasChanged(t *testing.T) {
-	withStoreAt(t, vault.GuardLevel-1, func(t *testing.T, s *store) {
-		s.mustPut(s.east, text("k", "old"))
-		before := s.east
+// An endpoint of 0.6.0 placed a version's hold after its commit. One that crashed in between left such a record.
+func TestG4_ARepeatPlacesTheHoldThatAStoredVersionAskedFor(t *testing.T) {
+	withStore(t, func(t *testing.T, s *store) {
 		s.lockByDefault()
-		_, err := before.Put(t.Context(), text("k", "new"))
-		require.ErrorIs(t, err, vault.Busy)
-		require.Equal(t, []string{"old"}, s.etags("k"))
-		u := s.beginUpload("k", "in parts")
-		require.NoError(t, s.west.AbortUpload(t.Context(), u.id))
-		_, err = s.east.Put(t.Context(), u.completion())
-		require.ErrorIs(t, err, objects.ErrNoUpload)
+		put := text("k", "v")
+		put.Object.LegalHold = true
+		put.Finish = func() error {
+			put.Object.KeyName = ""
+			return nil
+		}
+		version := s.mustPut(s.east, put)
+		require.NoError(t, s.east.SetHold(t.Context(), version, false))
+		version, err := s.west.Find(t.Context(), nameOf("k"), nil)
+		require.NoError(t, err)
+		require.Empty(t, version.Backup.Holds)
+		require.NoError(t, s.west.Confirm(t.Context(), version))
+		version, err = s.east.Find(t.Context(), nameOf("k"), nil)
+		require.NoError(t, err)
+		require.Len(t, version.Backup.Holds, 1)
 	})
 }

@@ -43,7 +43,11 @@ func requireWorkFinishes(t *testing.T, archive string) {
 				}
 				time.Sleep(time.Minute)
 				requireCaseCloses(t, c, strings.Contains(archive, "0.6.0"))
-				requireUploadCompletes(t, c)
+				if finish || !strings.Contains(archive, "0.6.0") {
+					requireUploadCompletes(t, c)
+				} else {
+					requireBucketIsReadOnly(t, c)
+				}
 				requireApprovalsServe(t, s)
 				requireWhatWasTakenAlone(t, c)
 			})
@@ -104,6 +108,20 @@ func requireUploadCompletes(t *testing.T, c *client.Client) {
 	version, err := bucket.Put(ctx, &objects.Put{Object: asked, Joined: parts})
 	require.NoError(t, err)
 	requireHeldObject(t, c, bucket, version, "other\n")
+}
+
+func requireBucketIsReadOnly(t *testing.T, c *client.Client) {
+	ctx, bucket := t.Context(), storedBucket(t, c)
+	upload, err := bucket.Find(ctx, (&api.Object{Kind: api.Object_UPLOAD, Key: []byte("dump")}).Name(), nil)
+	require.NoError(t, err)
+	_, err = bucket.Put(ctx, &objects.Put{Object: &api.Object{Key: []byte("new")}, Body: strings.NewReader("new")})
+	for _, refusal := range []error{err, bucket.AbortUpload(ctx, upload.Backup.Id), bucket.Remove(ctx)} {
+		require.ErrorIs(t, refusal, client.Unavailable)
+		require.ErrorContains(t, refusal, "upgrade finish")
+	}
+	parts, err := bucket.Parts(ctx, upload.Backup.Id)
+	require.NoError(t, err)
+	require.NotEmpty(t, parts)
 }
 
 func requireApprovalsServe(t *testing.T, s *runningStore) {
