@@ -442,3 +442,12 @@ It now waits for the start to end, and its limit is 44.5 in place of 45. In 192 
 | `e2e.User.WaitHealthy` | The status that it returns must itself be healthy, within the same time. |
 | `e2e.Windows.Restart` | Wine's server may have ended already. |
 | `quotasHold` | The same bound, written as a sum, so that a count that falls does not wrap round. |
+
+When buckets became [read-only below level 3](format-level.md#what-080-still-does-for-programs-before-070), these changed.
+
+| Test | Change |
+| --- | --- |
+| Two `TestG4_` tests | They no longer run at level 2 too. A new one has a repeat place the hold of a version that 0.6.0 stored. |
+| `TestG1_BelowTheLevelAPutIsRefusedIfItsBucketHasChanged` | Deleted with its code. Every put is now refused there. |
+| `TestWorkThatAnEarlierReleaseBeganIsFinished` | In the store of 0.6.0 it demands that refusal before `upgrade finish`. After it, the stored upload must still complete. |
+| The tests of clients of 0.5.0 | They demand that such a client is told to upgrade, and no longer that the map lists the quotas. |
