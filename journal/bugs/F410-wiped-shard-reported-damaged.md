@@ -1,6 +1,6 @@
 # F410: A shard that was wiped is reported damaged after a power cut
 
-Open. Nothing is lost. The node logs `a stored shard is damaged` for a shard that no backup needs.
+Fixed. Nothing was lost. The node logged `a stored shard is damaged` for a shard that no backup needed.
 
 **Who found it.** A model, in [a power cut of 1,000 nodes](../where-the-time-goes.md#the-power-cuts). Three nodes logged it. Their disks were not kept, so it is not proved that this was their cause. Two of them named one pack 2 ms apart, which it does not explain.
 
@@ -9,4 +9,8 @@ That was reproduced on the disk in memory and on ext4. Removing the shard again 
 
 **A wrong guess.** Rewrites had just begun to use direct writes. But in 68 shutdowns of an ext4 without a flush, 28 of them within a rewrite or a wipe, all 7,322 live shards read back exactly. All 190 reports were of dead shards under a saved table.
 
-**What to try.** Save the table after a wipe, before its journal is removed, and have a start that replays the journal load its segments again. No fix has been tried, and there is no test yet.
+**Fix.** The table is saved before a wipe begins, so no saved table lists a shard that is being wiped. The first idea was to save it afterwards, and to load the journal's segments again at a start. Saving first needs no such second step.
+
+**Cost.** One save of the table for each journal, which covers up to 16 segments. If that save fails, as on a full disk, the wipe goes on, because its deadline matters more. A power cut before the next save can then still cause the false report.
+
+**Test.** `TestNoPowerLossLeavesAWipedShardInTheSavedTable` cuts the power at each write.

@@ -162,6 +162,11 @@ func (s *Store) overwrite(journal *Wipes) error {
 	if err := s.finishWipes(); err != nil { // those that failed
 		return err
 	}
+	// A wipe leaves a file's size as it was, so a start would trust a saved table that still lists the shards.
+	// The wipe goes on if saving fails: dead bytes must leave a full disk too.
+	if s.awaitSave() {
+		s.save()
+	}
 	raw, err := journal.MarshalVT()
 	if err != nil {
 		return err

@@ -155,3 +155,48 @@ func TestReadsThatRaceWipesFindNoDamage(t *testing.T) {
 	readers.Wait()
 	require.False(t, slices.ContainsFunc(s.List(), func(h Held) bool { return h.Damaged }))
 }
+
+// A wipe leaves a file's size as it was, and a start trusts what the saved table says of such a file.
+func TestNoPowerLossLeavesAWipedShardInTheSavedTable(t *testing.T) {
+	var (
+		mu      sync.Mutex
+		crashes []*disktest.Disk
+		armed   atomic.Bool
+	)
+	disk, random := disktest.New(), rand.New(rand.NewPCG(1, 2))
+	s := openAsLarge(t, disk, 1, nil)
+	require.NoError(t, s.AwaitLoaded(t.Context()))
+	keys, _ := fill(t, s)
+	require.NoError(t, s.Close())
+
+	s = openAsLarge(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		mu.Lock()
+		defer mu.Unlock()
+		if armed.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			for _, percent := range []int{0, 50, 100} {
+				crashes = append(crashes, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random}))
+			}
+		}
+		return nil
+	})), saveSegments, nil)
+	require.NoError(t, s.AwaitLoaded(t.Context()))
+	require.True(t, s.awaitSave())
+	removed := map[Key]fate{keys[7]: {removed: true}}
+	armed.Store(true)
+	enforce(t, s, removed, Deadline)
+	armed.Store(false)
+	require.Less(t, s.Compacted(), uint64(2*wipedSize), "it was wiped, and not rewritten")
+
+	mu.Lock()
+	defer mu.Unlock()
+	for _, crashed := range append(crashes, disk.CrashClone(vfs.CrashCloneCfg{})) {
+		after := openAsLarge(t, crashed, saveSegments, nil)
+		require.NoError(t, after.AwaitLoaded(t.Context()))
+		for _, key := range keys {
+			require.NoError(t, after.NewReader().Check(key, func() refset.Slots { return nil }))
+			require.True(t, after.Has(key) || removed[key].removed)
+		}
+		require.False(t, slices.ContainsFunc(after.List(), func(h Held) bool { return h.Damaged }))
+		require.NoError(t, after.Close())
+	}
+}
