@@ -35,7 +35,7 @@ It ran under the recorded check (91002 and 91008). No log command or stored reco
 | --- | --- |
 | `Backup.line`, `BeginReply.promises` and `root_voucher`, `JobChanged`, `JobList.removed`, `PreviewReply.unthinned`, `S3Key.issued_by` | They are in replies, whose unknown fields are passed over. |
 | `upload.promise`, from a client | A node of 0.7.0 refuses it for good, and the client stops asking. |
-| `SaveRequest.root_voucher` | It is sent only if a new node gave it. If that node then dies, one of 0.7.0 refuses the Save as unavailable, and the client tries the next. **A backup can fail so if no other node of the cell is new.** That takes a client that was upgraded before the nodes, against the changelog's order. It was found by reading, and not seen. |
+| `SaveRequest.root_voucher` | It is sent only if a new node gave it. If that node then dies, one of 0.7.0 refuses the Save as unavailable, and the client tries the next. **A backup can fail so if no other node of the cell is new.** That takes a client that was upgraded before the nodes, against the changelog's order. It was found by reading, and not seen. It has since been fixed: no node gives a voucher below level 4. |
 | `JoinGroup`, `JoinedGroup`, `NameRequest` | They only moved to another package. |
 
 What the checker does not reach (rehearsals, the tiebreaker, the daily check's cursor) and what is no protocol buffer (the index's journal, filter and rows) was read. Each is behind a test of the level.

@@ -38,7 +38,9 @@ func (g *Gateway) hello(ctx context.Context, from *vault.Identity, request *api.
 		return nil, vault.Rekind(vault.Stale, err) // an upload can do without it
 	}
 	reply.Parent, reply.Duplicates = parent.Id, g.duplicatesIn(parent.ID())
-	reply.RootVoucher = g.grants.Vouch(parent.ID(), reply.ParentManifest.Root)
+	if g.Peers.Map().Level() >= vault.LineLevel { // the Save may go to another node, which refuses a field that it does not know
+		reply.RootVoucher = g.grants.Vouch(parent.ID(), reply.ParentManifest.Root)
+	}
 	if request.WithRoot {
 		if reply.ParentRoot, err = g.parentRoot(ctx, parent.ID(), reply.ParentManifest); err != nil {
 			return nil, vault.Rekind(vault.Stale, err)
