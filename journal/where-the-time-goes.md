@@ -219,6 +219,6 @@ In night 5 the host of cell 0's leader lost power, and 16 s later another host o
 **No backup failed or was lost.** With the destroyed host still gone, both sites listed the 2,548,000 backups that had not been erased, and all 1,206,400 restores were right. Two things went wrong.
 
 - **One site's cell 0 did not serve for about two and a half minutes,** and the other's for a minute and a half. Most other nodes served within 10 s. Meanwhile `status` said that the cell had no leader and that some data was unreadable, though its log had one and nothing was missing.
-  By reading, a starting cell 0 logs every credential of its twin again (`copyRegistries`), and there were 520,000. Passing over the pages that change nothing should mend that. It has not been tried.
+  By reading, a starting cell 0 logs every credential of its twin again (`copyRegistries`), and there were 520,000. That was one of [two causes](bugs/F415-slow-start-of-cell-0.md), and both have since been mended.
 - **Three nodes of one cell reported a damaged shard** twenty seconds after the start, two of them of one pack. That site then had up to 882 packs short of a shard with all its nodes up, and repaired them.
   The reports were most likely [false](bugs/F410-wiped-shard-reported-damaged.md). The count may be of nodes that answered late during the restores, but that was not shown.

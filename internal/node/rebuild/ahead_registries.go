@@ -17,7 +17,7 @@ func (s *Service) takeUpRegistries(ctx context.Context) error {
 	}
 	from := &twinReader{at: s.twin(), calls: &quorumCalls}
 	for machine, apply := range map[rsm.Machine]rsm.Apply{rsm.Escrow: escrow.Apply, rsm.Cases: cases.Apply, rsm.Enrol: enrol.Apply} {
-		if err := from.readRegistry(ctx, machine, func(commands [][]byte) error {
+		if err := s.readRegistry(ctx, from, machine, func(commands [][]byte) error {
 			for _, command := range commands {
 				if !view(s, func(r rsm.Reader) bool { return s.wouldChange(r, apply, command) }) {
 					continue

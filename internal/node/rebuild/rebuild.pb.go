@@ -794,8 +794,10 @@ func (x *TrailRequest) GetAfter() uint64 {
 type RegistryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An rsm.Machine.
-	Machine       uint32 `protobuf:"varint,1,opt,name=machine,proto3" json:"machine,omitempty"`
-	Skip          uint64 `protobuf:"varint,2,opt,name=skip,proto3" json:"skip,omitempty"`
+	Machine uint32 `protobuf:"varint,1,opt,name=machine,proto3" json:"machine,omitempty"`
+	Skip    uint64 `protobuf:"varint,2,opt,name=skip,proto3" json:"skip,omitempty"`
+	// Level 4, for credentials and in place of skip: where to go on. To skip them, each page would read all the earlier ones.
+	From          string `protobuf:"bytes,1000,opt,name=from,proto3" json:"from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -842,6 +844,13 @@ func (x *RegistryRequest) GetSkip() uint64 {
 		return x.Skip
 	}
 	return 0
+}
+
+func (x *RegistryRequest) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
 }
 
 type RegistryReply struct {
@@ -1138,10 +1147,11 @@ const file_internal_node_rebuild_rebuild_proto_rawDesc = "" +
 	"\x04skip\x18\x03 \x01(\rR\x04skip\"<\n" +
 	"\fTrailRequest\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\rR\x06origin\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\x04R\x05after\"?\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\"T\n" +
 	"\x0fRegistryRequest\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\rR\amachine\x12\x12\n" +
-	"\x04skip\x18\x02 \x01(\x04R\x04skip\"+\n" +
+	"\x04skip\x18\x02 \x01(\x04R\x04skip\x12\x13\n" +
+	"\x04from\x18\xe8\a \x01(\tR\x04from\"+\n" +
 	"\rRegistryReply\x12\x1a\n" +
 	"\bcommands\x18\x01 \x03(\fR\bcommands\"S\n" +
 	"\bDeposits\x125\n" +
