@@ -298,7 +298,7 @@ func parkedLosses(ctx context.Context, c *client.Client, m *site.Map, at vault.S
 		count := human.Count(status.Sites[at].Parked, "parked backup")
 		notes = append(notes, name+" has "+count+": those in the cells that are replaced will be lost")
 	}
-	if err != nil || len(status.Sites[at].CellsWithoutLeader) > 0 {
+	if err != nil || !status.Sites[at].Serves() {
 		notes = append(notes, name+" cannot say how many parked backups it has: any that it took while the sites were apart will be lost, and so will such legal holds")
 	}
 	return notes

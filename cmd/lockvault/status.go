@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strconv"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -115,10 +114,7 @@ func writeAdvice(w io.Writer, status *client.Status) {
 // siteFigures returns a site's column, as pairs of a label and a value.
 func siteFigures(s *client.SiteStatus) [][2]string {
 	number := func(n uint64) string { return humanize.Comma(int64(n)) }
-	tolerated, cleanup, waiting := strconv.Itoa(s.FailuresTolerated)+" in any cell", "not yet", "none"
-	if s.FailuresTolerated < 0 {
-		tolerated = "some data is unreadable"
-	}
+	cleanup, waiting := "not yet", "none"
 	if s.CleanupCycle > 0 {
 		cleanup = fmt.Sprintf("%v ago (cycle %d)", s.CleanupAge, s.CleanupCycle)
 	}
@@ -127,7 +123,7 @@ func siteFigures(s *client.SiteStatus) [][2]string {
 	}
 	return [][2]string{
 		{"Nodes up", fmt.Sprintf("%d of %d", s.NodesUp, s.Nodes)},
-		{"More nodes it can lose", tolerated},
+		{"More nodes it can lose", s.Tolerance()},
 		{"Packs to repair", number(s.DegradedPacks) + " of " + number(s.Packs)},
 		{"Backups", number(s.Backups)},
 		{"Backups running", number(s.OpenUploads)},

@@ -249,7 +249,7 @@ func build(ctx context.Context, cluster Cluster, window Period, zone *time.Locat
 
 func (s *Space) compare(status *client.Status) {
 	for _, site := range status.Sites {
-		if site.Reachable && len(site.CellsWithoutLeader) == 0 {
+		if site.Reachable && site.Serves() {
 			s.ChunkBytes = max(s.ChunkBytes, site.ChunkBytes)
 		}
 	}

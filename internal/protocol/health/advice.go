@@ -61,6 +61,16 @@ func (j *judge) conclude() {
 
 func (j *judge) allReadable() bool { return len(j.readable) == j.Sites[0].Cells }
 
+// onlyStarting reports whether each cell that neither site can read has a leader at both, and no node says that it is on old disks.
+func (j *judge) onlyStarting() bool {
+	for cell := range j.Sites[0].Cells {
+		if !j.readable[cell] && j.anySite(func(s Site) bool { return !slices.Contains(s.ClosedCells, cell) }) {
+			return false
+		}
+	}
+	return !j.oldDisks
+}
+
 // lacksLink reports whether the sites are cut from each other while neither can read everything.
 func (j *judge) lacksLink() bool {
 	return !j.linked && !j.anySite(func(s Site) bool { return !s.Reachable || s.FailuresTolerated >= 0 })
@@ -87,6 +97,8 @@ func (j *judge) risk() (atRisk bool, text string) {
 		return true, "Data is lost: the keys of some backups can be read at neither site."
 	case j.Verdict == DataLost:
 		return true, "Data is lost: some chunks can be read at neither site."
+	case !j.allReadable() && j.onlyStarting():
+		return true, "Whether data is at risk is not known yet: some cannot be read until its cell has caught up with its twin."
 	case !j.allReadable():
 		return true, "Data is at risk: some can be read at neither site until nodes return."
 	case j.heldBack() > 0:
@@ -138,7 +150,7 @@ func (j *judge) works() string {
 	case j.anySite(func(s Site) bool { return !s.Reachable }):
 		return restores + " New backups, locks and erasures are refused until both sites are up."
 	case !j.cutOff && !j.anySite(func(s Site) bool {
-		return len(s.CellsWithoutLeader) > 0 || len(s.FullCells) == 0 && len(s.NodesDown) > 0
+		return !s.Serves() || len(s.FullCells) == 0 && len(s.NodesDown) > 0
 	}) &&
 		j.anySite(func(s Site) bool { return len(s.FullCells) > 0 }):
 		if j.erasuresWait {
@@ -151,8 +163,13 @@ func (j *judge) works() string {
 
 // leaderlessAtBoth reports whether some cell has no twin to start again from, though all its nodes answer. One that is down may have the log.
 func (j *judge) leaderlessAtBoth() bool {
-	return !j.oldDisks && slices.ContainsFunc(j.Sites[0].CellsWithoutLeader, func(cell int) bool {
-		return !j.readable[cell] && !j.lacksNodes[cell] && slices.Contains(j.Sites[1].CellsWithoutLeader, cell)
+	return !j.oldDisks && j.anySite(func(s Site) bool {
+		return slices.ContainsFunc(s.CellsWithoutLeader, func(cell int) bool {
+			serves := func(s Site) bool {
+				return !slices.Contains(s.CellsWithoutLeader, cell) && !slices.Contains(s.ClosedCells, cell)
+			}
+			return !j.readable[cell] && !j.lacksNodes[cell] && !j.anySite(serves)
+		})
 	})
 }
 
@@ -173,7 +190,7 @@ func (j *judge) steps() (steps []string) {
 		step(!s.Reachable, `To restore onto a replacement server meanwhile, run "lockvault credential invite NAME --recovery".`)
 	}
 	step(j.oldDisks, `Mount the right disks in the cells that serve nothing. If neither site has them any more, see "lockvault site accept-old --help".`)
-	step(j.lacksLink() || j.cutOff && !j.anySite(func(s Site) bool { return !s.Reachable || len(s.CellsWithoutLeader) > 0 }), "Mend the link between the sites.")
+	step(j.lacksLink() || j.cutOff && !j.anySite(func(s Site) bool { return !s.Reachable || !s.Serves() }), "Mend the link between the sites.")
 	for _, name := range j.parted {
 		step(true, "Mend the network between the cells of %s.", name)
 	}
@@ -182,7 +199,7 @@ func (j *judge) steps() (steps []string) {
 		step(s.Reachable && len(s.CellsWithoutLeader) > 0 && len(s.Down) > 0, `If most of a cell's hosts at %s are gone for good, follow "A cell is lost" in the runbook.`, s.Name)
 		step(s.Reachable && s.FailuresTolerated == 0, "Stop no other node at %s until repair has finished.", s.Name)
 	}
-	step(j.leaderlessAtBoth(), `A cell has a leader at neither site. If its nodes say that too few still have their log, waiting will not help: `+
+	step(j.leaderlessAtBoth(), `A cell serves at neither site. If its nodes say that too few still have their log, waiting will not help: `+
 		`mount their own disks, or follow "A cell and its twin are both hit" in the runbook.`)
 	full := j.anySite(func(s Site) bool { return len(s.FullCells) > 0 })
 	step(full && !j.hasRoom(), `Erase what is not needed and run "lockvault gc --wait", or add nodes or a cell.`)

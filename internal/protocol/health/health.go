@@ -1,9 +1,10 @@
 // Package health turns nodes' reports into a verdict. It errs towards bad news:
-// whatever did not answer counts as down, and a cell with no leader as unreadable.
+// whatever did not answer counts as down, and a cell that does not serve as unreadable.
 package health
 
 import (
 	"net"
+	"strconv"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/protocol/api"
@@ -56,6 +57,8 @@ type Site struct {
 	Leaders            []string     `json:"leaders"`
 	CellsWithoutLeader []int        `json:"cells_without_leader"`
 	WrongClocks        []WrongClock `json:"wrong_clocks"`
+	// ClosedCells have a leader, and serve nothing until they have caught up with their twins.
+	ClosedCells []int `json:"closed_cells"`
 	// FailuresTolerated is how many more nodes the weakest cell can lose with all
 	// its data still readable at this site. It is -1 if some already is not.
 	FailuresTolerated int    `json:"failures_tolerated"`
@@ -106,6 +109,23 @@ type Site struct {
 
 	MemoryBytes     uint64 `json:"memory_bytes"`
 	MostMemoryBytes uint64 `json:"most_memory_bytes"` // of one node
+
+	// onlyClosed means that FailuresTolerated is -1 for no other reason than ClosedCells.
+	onlyClosed bool
+}
+
+// Serves reports whether every cell of the site answers for its data.
+func (s Site) Serves() bool { return len(s.CellsWithoutLeader)+len(s.ClosedCells) == 0 }
+
+// Tolerance puts FailuresTolerated into words.
+func (s Site) Tolerance() string {
+	switch {
+	case s.onlyClosed:
+		return "not known until it has caught up"
+	case s.FailuresTolerated < 0:
+		return "some data is unreadable"
+	}
+	return strconv.Itoa(s.FailuresTolerated) + " in any cell"
 }
 
 // DownNode is where to find a node that does not answer.

@@ -82,8 +82,10 @@ func (j *judge) site(status *api.SiteStatus) Site {
 		Name: status.Name, Cells: len(status.Cells), FailuresTolerated: vault.CellFailures,
 		NodesDown: []string{}, NodesCatchingUp: []string{}, NodesSlow: []string{},
 		Down: []DownNode{}, FullCells: []int{}, Leaders: []string{}, CellsWithoutLeader: []int{}, WrongClocks: []WrongClock{},
+		ClosedCells: []int{},
 	}
 	var cycles []uint64
+	var dataClosed bool
 	for id, cell := range status.Cells {
 		var lead *api.CellReport
 		var leader string
@@ -111,7 +113,7 @@ func (j *judge) site(status *api.SiteStatus) Site {
 		}
 		if cell.Unused { // it holds nothing, and no backup needs it
 			if j.readable[id], j.checked[id] = true, true; lead == nil {
-				s.CellsWithoutLeader = append(s.CellsWithoutLeader, id)
+				s.addSilent(id, cell)
 			} else {
 				s.Leaders = append(s.Leaders, leader)
 			}
@@ -125,7 +127,11 @@ func (j *judge) site(status *api.SiteStatus) Site {
 			s.FullCells = append(s.FullCells, id)
 		}
 		if lead == nil {
-			s.CellsWithoutLeader, s.FailuresTolerated = append(s.CellsWithoutLeader, id), -1
+			if s.addSilent(id, cell); hasLeader(cell) {
+				dataClosed = true
+			} else {
+				s.FailuresTolerated = -1
+			}
 			continue
 		}
 		s.addCell(lead)
@@ -140,10 +146,26 @@ func (j *judge) site(status *api.SiteStatus) Site {
 		s.Leaders = append(s.Leaders, leader)
 		cycles = append(cycles, lead.Cycle)
 	}
+	if dataClosed {
+		s.onlyClosed, s.FailuresTolerated = s.FailuresTolerated >= 0, -1
+	}
 	if s.Reachable = s.NodesUp > 0; len(cycles) > 0 {
 		s.CleanupCycle = slices.Min(cycles)
 	}
 	return s
+}
+
+// addSilent notes a cell that has given no figures. A leader gives none while its cell is closed.
+func (s *Site) addSilent(id int, cell *api.CellStatus) {
+	if hasLeader(cell) {
+		s.ClosedCells = append(s.ClosedCells, id)
+	} else {
+		s.CellsWithoutLeader = append(s.CellsWithoutLeader, id)
+	}
+}
+
+func hasLeader(cell *api.CellStatus) bool {
+	return slices.ContainsFunc(cell.Nodes, func(n *api.NodeStatus) bool { return n.Report.GetLeader() })
 }
 
 // hasRoom reports whether some cell can store a pack at every site.
@@ -252,6 +274,10 @@ func (j *judge) explainSite(s *Site) {
 	}
 	if len(s.CellsWithoutLeader) > 0 {
 		j.problem("%s has %s without a leader: %s", s.Name, human.Count(len(s.CellsWithoutLeader), "cell"), list(s.CellsWithoutLeader))
+	}
+	if len(s.ClosedCells) > 0 {
+		j.problem("%s has %s not serving yet, while catching up with the other site: %s",
+			s.Name, human.Count(len(s.ClosedCells), "cell"), list(s.ClosedCells))
 	}
 	if len(s.FullCells) > 0 {
 		effect := "where backups are refused"

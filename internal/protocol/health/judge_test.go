@@ -95,3 +95,34 @@ func TestLostPacksMayYetBeLent(t *testing.T) {
 	require.Contains(t, stepsFor(0, &api.CellReport{LiveVoters: 7, LostPacks: 1}), "--lend")
 	require.NotContains(t, stepsFor(0, &api.CellReport{LiveVoters: 7, LostKeys: 1}), "--lend")
 }
+
+func TestACellThatCatchesUpWithItsTwinIsNotSaidToLackALeaderOrData(t *testing.T) {
+	site := func(reports ...*api.NodeReport) *api.SiteStatus {
+		status := new(api.SiteStatus)
+		for _, first := range reports {
+			rest := slices.Repeat([]*api.NodeStatus{{Report: new(api.NodeReport)}}, 7)
+			status.Cells = append(status.Cells, &api.CellStatus{TwinAnswers: true, Nodes: append(rest, &api.NodeStatus{Report: first})})
+		}
+		return status
+	}
+	judge := func(sites ...*api.SiteStatus) *Cluster { return Judge(&api.StatusReply{Sites: sites}, time.Now()) }
+	closed, leaderless := &api.NodeReport{Leader: true}, new(api.NodeReport)
+
+	starting := judge(site(closed), site(closed))
+	east := starting.Sites[0]
+	require.Equal(t, []int{0}, east.ClosedCells)
+	require.Empty(t, east.CellsWithoutLeader)
+	require.False(t, east.Serves() || starting.Writable || starting.Healthy)
+	require.Equal(t, -1, east.FailuresTolerated)
+	require.Contains(t, east.Tolerance(), "not known")
+	require.Contains(t, starting.Advice.Risk, "not known yet")
+	require.Contains(t, starting.Advice.Works, "Some backups cannot be restored for now")
+	require.Len(t, starting.Advice.Steps, 1)
+	require.Contains(t, starting.Advice.Steps[0], "Wait")
+
+	mixed := judge(site(closed, closed), site(closed, leaderless))
+	require.Equal(t, []int{1}, mixed.Sites[1].CellsWithoutLeader)
+	require.Equal(t, "some data is unreadable", mixed.Sites[1].Tolerance())
+	require.Contains(t, mixed.Advice.Risk, "Data is at risk")
+	require.Contains(t, mixed.Advice.Steps[0], "both hit")
+}

@@ -34,7 +34,7 @@ func (c *Cluster) WaitReady(ctx context.Context) error {
 			return stopped != nil
 		}
 		settled := !slices.ContainsFunc(h.Sites, func(s health.Site) bool {
-			return len(s.NodesCatchingUp)+len(s.CellsWithoutLeader) > 0
+			return len(s.NodesCatchingUp) > 0 || !s.Serves()
 		})
 		if !h.Writable {
 			writableSince = time.Time{}

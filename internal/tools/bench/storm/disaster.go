@@ -121,8 +121,8 @@ func (r *run) awaitLoss(ctx context.Context) error {
 
 func (r *run) awaitLeaders(ctx context.Context) (site *health.Site, err error) {
 	err = pace.Retry(ctx, recoveryPatience, func() (err error) {
-		if site, err = r.survivor(ctx); err == nil && len(site.CellsWithoutLeader) > 0 {
-			err = vault.Errorf(vault.Unavailable, "%s has a cell with no leader", site.Name)
+		if site, err = r.survivor(ctx); err == nil && !site.Serves() {
+			err = vault.Errorf(vault.Unavailable, "%s has a cell that does not serve", site.Name)
 		}
 		return err
 	})

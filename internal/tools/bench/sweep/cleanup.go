@@ -108,7 +108,7 @@ func (c *cleaner) run(ctx context.Context, condemned func()) (err error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, patience, vault.Errorf(vault.Failed, "the index still has entries of reclaimed chunks"))
 	defer cancel()
 	after, err := c.await(ctx, restPoll, func(now, _ *client.SiteStatus) bool {
-		return now.Reachable && len(now.CellsWithoutLeader) == 0 && now.IndexEntries <= now.Chunks
+		return now.Reachable && now.Serves() && now.IndexEntries <= now.Chunks
 	})
 	if err != nil {
 		return err
