@@ -13,4 +13,4 @@ Fixed for backups that begin early and send late. A bucket still takes no turns.
 **Fix.** An upload takes its turn at its first `Query`, which comes just before its data, so a lone backup is never held back. The allowance grows only while no node keeps a small backup waiting.
 In simulated time the slowest small backup fell from 3.3 s to 0.12 s, in four runs of four. The run on real processes was not repeated.
 
-**Test.** `TestN31_ACrowdThatSendsLateSlowsNoOtherSource`. One queue for the storing of all packs stands in for the processor.
+**Test.** `TestN31_ACrowdThatSendsLateSlowsNoOtherSource`. One queue for the storing of all packs stands in for the processor. `TestKnownBug_N31_ABucketsLargeObjectsSlowOtherSources` shows what is left, with a queue that is four times as slow.

@@ -25,7 +25,7 @@ A state that says "known limit" is in [the promises](../../docs/promises.md#know
 | Z14 | [A long job starved the others, and a moved window started a run outside it](Z14-long-job-starved-the-others.md) | Fixed |
 | Z15 | [MinIO's clients were refused, and `mc mirror -a` copied nothing](Z15-minio-clients.md) | Fixed |
 | Z16 | [A failed dump in a pipeline was saved](Z16-failed-dump-in-a-pipeline-was-saved.md) | Fixed |
-| Z17 | [An S3 key outlived the administrator who issued it](Z17-s3-key-outlives-its-issuer.md) | Fixed |
+| Z17 | [An S3 key outlived the administrator who issued it](Z17-s3-key-outlives-its-issuer.md) | Fixed; open at one site alone |
 | Z18 | [A restore trusted `syncfs` on kernels where it reports nothing](Z18-syncfs-on-old-kernels.md) | Fixed |
 | Z19 | [A node kept its old state on disk after a snapshot, and slept under Pebble's lock](Z19-old-state-stayed-after-a-snapshot.md) | Fixed |
 | Z20 | [Slips in job files were taken, or refused without a line](Z20-slips-in-job-files.md) | Fixed |
@@ -359,7 +359,12 @@ A state that says "known limit" is in [the promises](../../docs/promises.md#know
 | F402 | [An approval that was granted under fast clocks outlived its 7 days](F402-approval-outlives-its-week.md) | Fixed |
 | F403 | [A mended job was not tried at once](F403-mended-job-not-tried-at-once.md) | Fixed |
 | F404 | [An archive's hold outlasts its retirement](F404-hold-outlasts-a-retirement.md) | Fixed |
-| F410 | [A shard that was wiped is reported damaged after a power cut](F410-wiped-shard-reported-damaged.md) | Open |
+| F410 | [A shard that was wiped is reported damaged after a power cut](F410-wiped-shard-reported-damaged.md) | Fixed |
+| F411 | [A job that runs just after another has no last normal backup](F411-no-last-normal-backup.md) | Open |
+| F412 | [A central job that is also run by hand counts as two](F412-one-name-two-jobs.md) | Open |
+| F413 | [A restore waits for other programs' writes](F413-restore-waits-for-other-writes.md) | Open |
+| F414 | [Backups of one Windows path do not expire before `upgrade finish`](F414-one-windows-path-does-not-expire.md) | Open |
+| F415 | [Cell 0 took minutes to start, and `status` said that it had no leader](F415-slow-start-of-cell-0.md) | Fixed |
 | F330 | [After a large new exclude, a policy expired the last good backup](F330-new-exclude-let-the-last-good-backup-expire.md) | Fixed |
 | F331 | [A guess at what other jobs had seen hid an attack, and raised false alarms](F331-share-between-full-backups-was-a-guess.md) | Fixed |
 | F332 | [A nightly job took the habit of a weekly one, and missed an attack](F332-nightly-job-took-a-weekly-habit.md) | Fixed in 0.8.0 |

@@ -1,6 +1,6 @@
 # Y3: Without a quota, one machine could fill the cluster with locked data
 
-Fixed at format level 4. 0.7.0 has it.
+Fixed in part, at format level 4. 0.7.0 has it. `TestKnownBug_Y3_OneMachineLocksMuchOfAnEmptyCluster` shows what is left.
 
 **Found by** a developer (a model), among the manual's warnings.
 
