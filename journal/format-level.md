@@ -47,7 +47,7 @@ The aim was to delete all of it. The rule that came out: **a store below level 3
 
 A later client writes that same manifest while its map is below level 3. So an upload that began below that level is spared, and a small backup is first sent round to an upload, whose start brings the new map. If a client has so old a map and also fails to fetch the new one, it is wrongly refused once. Refusing as *stale* would have closed that gap, but a client of 0.6.0 would then read its whole machine three times a night.
 
-**Treating a lower level as 3 was considered, and not built.** It would remove about 50 conditions of a line or two each. These are the costs, from reading:
+**Treating a lower level as 3 was considered, and not built.** It would remove about 60 conditions of a line or two each. These are the costs, from reading:
 
 - A new node's frames would say 3, so the first host that is upgraded by mistake would stop every node of 0.6.0. Preventing that takes a new check before a node starts.
 - Beside nodes of 0.7.0 at level 2, two levels would be in use for days, where today that lasts a moment.
