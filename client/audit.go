@@ -266,6 +266,9 @@ func (c *Client) verifyAudit(ctx context.Context, earlier []AuditTrail, onlyNew 
 			if copied, err = other.verify(ctx, nil, nil); err == nil {
 				err = c.compareNodes(ctx, &other, t.origin.Other())
 			}
+			if KindOf(err) == Denied { // that is about the credential, not the copy
+				return nil, err
+			}
 			if err != nil {
 				return nil, fmt.Errorf("the other site's copy: %w", err)
 			}

@@ -44,6 +44,10 @@ func chained(t *testing.T, events ...*audit.Event) *api.TrailReply {
 
 // auditorOf returns a client of two stand-in sites, which hold these copies of the first site's trail.
 func auditorOf(t *testing.T, copies ...*api.TrailReply) *client.Client {
+	return readerOf(t, vault.Identity{Name: "auditor", Roles: vault.RoleAuditor}, copies...)
+}
+
+func readerOf(t *testing.T, who vault.Identity, copies ...*api.TrailReply) *client.Client {
 	m := &site.Map{Version: 1, Sites: []*site.SiteInfo{{Name: "east"}, {Name: "west"}}, Cells: []*site.Cell{{}}, Settings: site.DefaultSettings()}
 	for s := range uint32(vault.Sites) {
 		m.Nodes = append(m.Nodes, &site.Node{Id: s + 1, Site: s, Address: fmt.Sprintf("node-%d:1", s)})
@@ -69,12 +73,19 @@ func auditorOf(t *testing.T, copies ...*api.TrailReply) *client.Client {
 		require.NoError(t, err)
 		go func() { _ = server.Serve(listener) }()
 	}
-	credential, err := secrets.Client(vault.Identity{Name: "auditor", Roles: vault.RoleAuditor})
+	credential, err := secrets.Client(who)
 	require.NoError(t, err)
 	c, err := client.New(credential, client.Options{Network: network, Cache: client.NoCache{}})
 	require.NoError(t, err)
 	t.Cleanup(func() { c.Close() })
 	return c
+}
+
+func TestARefusedVerifyAuditNamesTheRolesAndBlamesNoSite(t *testing.T) {
+	sound := trailOf(t, "lock")
+	_, err := readerOf(t, vault.Identity{Name: "admin", Roles: vault.RoleAdmin}, sound, sound).VerifyAudit(t.Context(), nil)
+	require.ErrorIs(t, err, client.Denied)
+	require.EqualError(t, err, `the credential "admin" may not call audit.read, which is for the role compliance or auditor`)
 }
 
 func TestVerifyAuditFindsAnEditOrAGapInEitherCopy(t *testing.T) {
