@@ -150,6 +150,9 @@ func (a *app) listMachines(ctx context.Context, c *client.Client, sources string
 		return err
 	}
 	machines = slices.DeleteFunc(machines, func(m *client.Machine) bool { return !vault.SourceMatches(sources, m.Source) })
+	if err := updateParkedRuns(ctx, c, machines); err != nil {
+		a.note("a run that is shown as parked may have been committed since: %v", err)
+	}
 	return a.print(machines, func(w io.Writer) {
 		var rows [][]string
 		for _, m := range machines {

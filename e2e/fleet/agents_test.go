@@ -11,6 +11,7 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/e2e"
+	"github.com/lockvault/lockvault/internal/base/vault"
 )
 
 func TestAJobThatDoesNotMentionParkingRidesOutALostSite(t *testing.T) {
@@ -35,6 +36,8 @@ func TestAJobThatDoesNotMentionParkingRidesOutALostSite(t *testing.T) {
 	saved := c.List()
 	require.Len(t, saved, 1)
 	c.Restores(saved[0].ID, tree)
+	admin := c.As(vault.Identity{Name: "admin", Roles: vault.RoleAdmin})
+	e2e.Eventually(t, "job status to show the commit", func() bool { return awaitRun(admin, "web-1", client.JobState{}).Cause == "" })
 }
 
 func TestZ8_ARebuiltMachineRepeatsNoRequestAndHidesNoFailure(t *testing.T) {
