@@ -23,7 +23,7 @@ No step lost data or gave a wrong answer.
 | Where | What happened | The manual now |
 | --- | --- | --- |
 | Starting nodes without systemd | The user `lockvault` could not read the configs where the step before had put them. | Gives that user the folder. |
-| One site started | `status` said that data was at risk, in a cluster with none. | Says so. |
+| One site started | `status` said that data was at risk, in a cluster with none. | Says to start both sites. |
 | The first `audit verify` | The administrator may not run it. | Names the auditor. |
 | The first report | With `--window 20:00-06:00` it showed no sources, although three were enrolled and two had backups. | Says that it judges the last night. |
 | `find`, before a case | It prints relative paths, a case wants absolute ones, and an officer's `list` shows no top. `case open` refused a relative path that would have missed a backup, and named the absolute one. | Says that they are relative. |
@@ -34,8 +34,14 @@ No step lost data or gave a wrong answer.
 | A site is lost, steps 6 and 7 | Revoking the servers' names also ended their recovery credentials. No step put the changed `secrets.json` back, and the installation had left a copy that was now out of date. | Waits for the restores, and has both steps. |
 | Recovering from disks, and writing an archive | The credential at hand lacked the role for the next command. | Names the roles. |
 
-## Left in the program
+## Mended in the program
 
-- `status` cannot tell a site that is down from one whose replacement has yet to start, and gives the same advice for both.
-- A refusal names a call and no role, as in `the credential "admin" may not call audit.read`. `audit verify` puts "the other site's copy" before that, which suggests a fault there.
-- `job status` still shows a run as `parked` after its backup is committed. `list --parked` is right.
+| Message | Now | Rejected |
+| --- | --- | --- |
+| "Restore the power and the link of east", after `site replace` | The step names the nodes that the map has now, and says to start none that was replaced. | A flag for a replaced site in the reply. The map does not say whether the new nodes have ever run, so one sentence must fit both cases anyway. |
+| A refusal named a call and no role, and `audit verify` put "the other site's copy" before it | The node adds the roles that may make the call, and `audit verify` passes a refusal on as it is. | |
+| `job status` showed `parked` after the commit | It looks for a backup of that job, dated within five minutes of the run's end, that was parked and has been committed since. | Taking "no longer parked" for saved, as the dashboard does. The backup may have been lost with its site. |
+| "Data is at risk", in a new cluster with one site started | It says that this is not known, and that it is normal in a new cluster. `at_risk` stays true. | "No data is at risk". A site that has lost its disks while its twin is away looks the same. A first wording, "east has no backups", was false in the first moments after a restart. |
+
+A run still shows as `parked` if its machine's clock is over five minutes wrong, if its backup has since been erased or has expired,
+or if the backup was made before `upgrade finish`, since such a record does not name its job.

@@ -71,6 +71,16 @@ func (j *judge) onlyStarting() bool {
 	return !j.oldDisks
 }
 
+// blankAndAway returns a site whose nodes all answer, serve nothing and report no key, and its twin if that does not answer.
+// A new cluster looks so until both sites have started, and so does one whose only site in reach has lost its disks or is just starting.
+func (j *judge) blankAndAway() (blank, away Site, found bool) {
+	if blank, away = j.Sites[0], j.Sites[1]; away.Reachable {
+		blank, away = away, blank
+	}
+	showsNothing := len(blank.Down) == 0 && len(blank.Leaders) == 0 && blank.KeySlots == 0
+	return blank, away, showsNothing && !away.Reachable && !j.oldDisks
+}
+
 // lacksLink reports whether the sites are cut from each other while neither can read everything.
 func (j *judge) lacksLink() bool {
 	return !j.linked && !j.anySite(func(s Site) bool { return !s.Reachable || s.FailuresTolerated >= 0 })
@@ -92,11 +102,15 @@ func (j *judge) risk() (atRisk bool, text string) {
 		}
 		return fmt.Sprintf("%s can lose %s in any cell", s.Name, human.Count(s.FailuresTolerated, "more node"))
 	}
+	blank, away, mayBeNew := j.blankAndAway()
 	switch {
 	case j.anySite(func(s Site) bool { return s.LostKeys > 0 }):
 		return true, "Data is lost: the keys of some backups can be read at neither site."
 	case j.Verdict == DataLost:
 		return true, "Data is lost: some chunks can be read at neither site."
+	case !j.allReadable() && mayBeNew:
+		return true, fmt.Sprintf("Whether data is at risk is not known: %s serves nothing yet, and %s does not answer. "+
+			"That is normal in a new cluster until both sites have started.", blank.Name, away.Name)
 	case !j.allReadable() && j.onlyStarting():
 		return true, "Whether data is at risk is not known yet: some cannot be read until its cell has caught up with its twin."
 	case !j.allReadable():
@@ -185,7 +199,8 @@ func (j *judge) steps() (steps []string) {
 		`Its nodes may still give the lost chunks with --lend: see "If the survivor proves to have rot" in the runbook.`)
 	step(j.heldBack() > 0, `Have a compliance officer run "lockvault reinstate" for each backup that is held back.`)
 	for _, s := range j.Sites {
-		step(!s.Reachable, `Restore the power and the link of %s, and start its nodes. If it is destroyed, follow "A site is lost" in the runbook.`, s.Name)
+		step(!s.Reachable, `Start the nodes of %s, once they have power and a link: %s. Start no node that has been replaced. `+
+			`If these are destroyed, follow "A site is lost" in the runbook.`, s.Name, list(s.NodesDown))
 		step(!s.Reachable, `Central jobs park their backups at the other site meanwhile. Give other backups --park: see "A site is away" in the runbook.`)
 		step(!s.Reachable, `To restore onto a replacement server meanwhile, run "lockvault credential invite NAME --recovery".`)
 	}
