@@ -13,6 +13,7 @@ About one test failed in each whole `go test ./...` on 32 loaded cores, and a di
 | `wineserver -k` fails if the server has ended, as it does three seconds after its last program. A new Windows machine runs `cp` and `ld` in that gap. | Found by reading. Without a server the command exits 1. | That exit is allowed. |
 | `status --wait-healthy` asks again after its wait, and leaves out a node that is late for that. Tests took figures from the answer. | Found by reading. | `WaitHealthy` returns only a healthy status. |
 | `quotasHold` took an unsigned difference of two counts that are usually equal, and cleanup can lower the second. | Found by logging each bound's margin. | It compares with a sum. |
+| A backup could hear a hang-up too late, about once in 5,000 times on busy cores. The suite has a dozen such chances. | [C70a](bugs/C70a-hang-up-heard-too-late.md) | In the product. |
 
 The first cause had been met before, and mended in each test alone: see [T31](bugs/T31-remount-keeps-old-cache.md).
 A namespace only for `e2e/` would have been worse than none, since it would hold the other packages' mounts for minutes.

@@ -38,4 +38,5 @@ func awaitSignals() {
 		case <-time.After(time.Second): // it is blocked
 		}
 	}
+	awaitHandlers() // another thread may have taken the earlier signal, and have lost its core before it passed that on
 }

@@ -723,6 +723,7 @@ A state that says "known limit" is in [the promises](../../docs/promises.md#know
 | C68 | [A read-only overlay over a twin volume was saved with the other's bytes](C68-read-only-overlay-over-a-twin.md) | Fixed |
 | C69 | [A folder that returned after a stop had lost its metadata](C69-rehoused-folders-lost-metadata.md) | Fixed |
 | C70 | [A lost terminal committed a cut-off stream from a command after `--`](C70-trapped-hang-up-cuts-dump.md) | Fixed |
+| C70a | [On busy cores a hang-up could be heard too late](C70a-hang-up-heard-too-late.md) | Fixed on Linux |
 | C71 | [`timeout` did not stop a command's programs](C71-timeout-misses-a-commands-programs.md) | Fixed |
 | C72 | [A plain logout failed a whole dump](C72-logout-fails-a-whole-dump.md) | Fixed |
 | C73 | [A resume left a read-only folder writable](C73-resume-left-folder-unlocked.md) | Fixed |
