@@ -41,6 +41,7 @@ the design moves on, so it may describe code that has gone. The last column says
 | [What a byte costs](cost-of-a-byte.md) | Fewer copies, larger queries and packs of 8 MiB. The aims for the nodes' CPU were missed. | |
 | [A first backup, by the clock](first-backup.md) | An upload that finds nothing sends no probes, which saves a tenth. The disk bounds the rest. | Sealing in parallel; other sizes of queries, puts and budgets |
 | [A first night of real trees, and S3's small objects](races-of-first-backups.md) | A backup of a few MB makes one query and one put, which leaves out what rivals have stored. The aims for the nodes' CPU, for S3's parts and beside restic were missed. | |
+| [A race whose winner is slow](slow-winners.md) | A slow backup asks the index again before it commits, and gives up a copy that a rival has displaced. Cleanup cannot join two copies. | |
 | [Small edits: split chunks, and deltas](finer-chunks.md) | A chunk that is edited in place is stored as fragments, under its usual key. 150 nights took 0.31 of the bytes for tables and 0.25 for an image. | Finer cuts by content; deltas against the parent |
 | [One large file](large-file-limits.md) | The disk and the processors each rule out the aim for a first backup. | Its rewriting of segments, by [compaction](compaction.md) |
 | [Saving a name once](saving-a-name-once.md) | The log has as few bytes of a name's keyed hash as set it apart, and one site reserves at the other. | |
