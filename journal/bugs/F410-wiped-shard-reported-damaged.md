@@ -11,6 +11,6 @@ That was reproduced on the disk in memory and on ext4. Removing the shard again 
 
 **Fix.** The table is saved before a wipe begins, so no saved table lists a shard that is being wiped. The first idea was to save it afterwards, and to load the journal's segments again at a start. Saving first needs no such second step.
 
-**Cost.** One save of the table for each journal, which covers up to 16 segments. If that save fails, as on a full disk, the wipe goes on, because its deadline matters more. A power cut before the next save can then still cause the false report.
+**Cost.** One save of the table for each journal, which covers up to 16 segments. If that save fails, as on a full disk, the wipe must still go on, because of its deadline. An empty file then tells the next start to make the table again, unless a later save has succeeded.
 
-**Test.** `TestNoPowerLossLeavesAWipedShardInTheSavedTable` cuts the power at each write.
+**Test.** `TestNoPowerLossLeavesAWipedShardInTheSavedTable` cuts the power at each write, with and without room for the table.

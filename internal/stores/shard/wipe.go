@@ -163,9 +163,8 @@ func (s *Store) overwrite(journal *Wipes) error {
 		return err
 	}
 	// A wipe leaves a file's size as it was, so a start would trust a saved table that still lists the shards.
-	// The wipe goes on if saving fails: dead bytes must leave a full disk too.
-	if s.awaitSave() {
-		s.save()
+	if err := s.saveOrDisown(); err != nil {
+		return err
 	}
 	raw, err := journal.MarshalVT()
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -158,6 +159,11 @@ func TestReadsThatRaceWipesFindNoDamage(t *testing.T) {
 
 // A wipe leaves a file's size as it was, and a start trusts what the saved table says of such a file.
 func TestNoPowerLossLeavesAWipedShardInTheSavedTable(t *testing.T) {
+	t.Run("with room", func(t *testing.T) { cutPowerInAWipe(t, nil) })
+	t.Run("with no room for the table", func(t *testing.T) { cutPowerInAWipe(t, syscall.ENOSPC) })
+}
+
+func cutPowerInAWipe(t *testing.T, savingFails error) {
 	var (
 		mu      sync.Mutex
 		crashes []*disktest.Disk
@@ -176,6 +182,9 @@ func TestNoPowerLossLeavesAWipedShardInTheSavedTable(t *testing.T) {
 			for _, percent := range []int{0, 50, 100} {
 				crashes = append(crashes, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random}))
 			}
+		}
+		if armed.Load() && op.Kind == errorfs.OpCreate && strings.Contains(op.Path, "flush-") {
+			return savingFails
 		}
 		return nil
 	})), saveSegments, nil)
