@@ -3,7 +3,7 @@
 ## The problem
 
 `TestPromise4_CleanupIsSafe` failed once on 32 loaded cores. Six clients had saved one new folder of 2 MB at once, and `gc --wait` left 44 chunks twice.
-With real nodes that were paused in turn for up to 0.4 or 0.6 s, the same showed in one round of 100. Load alone, or shorter pauses, showed it in none of 120. That round left no trace, so the cause was sought on simulated time.
+With real nodes that were paused in turn for up to 0.4 or 0.6 s, the same showed in one round of 100. With busy cores or shorter pauses it showed in none of 120. That round left no trace, so the cause was sought on simulated time.
 
 There six clients at both sites saved 32 KiB, while two nodes at a time were paused and each call was late by up to 10 ms. A log of every offer and claim showed one cause in all six rounds that were read.
 The loser waited 0.4 s for the winner's pack, and then put its own copy in the index. The winner was only slow. It never asked again, and committed the first copy.
@@ -48,7 +48,7 @@ These count the rounds that left a second copy. The pauses never stop, so this i
 | And the other three causes | 0 of 160 | 1 of 160 | 0 of 160 | 0 of 160 |
 | Seconds for a round: before, and now | 1.96, 2.06 | 1.60, 1.69 | 2.89, 3.04 | 2.60, 2.58 |
 
-The longer wait and asking again were not measured apart, and the fourth row shows no gain.
+The longer wait and asking again were not measured apart, and the fourth row shows no gain. Real nodes that were paused for up to 0.4 s now left none in 100 rounds, which is too few to show a change.
 
 A backup that is quick and loses no race makes no further call. A group or a put that takes over 0.4 s makes one to each of its site's hubs, which answer from memory. That cost was not timed.
 A loser whose winner has died in another cell, unnoticed, waits until the pack is 1.4 s old, where it waited 0.4 s.
