@@ -192,6 +192,7 @@ the design moves on, so it may describe code that has gone. The last column says
 | [What the fixes cost](cost-of-the-fixes.md) | A night of small backups takes a fifth longer than with 0.4.0. | |
 | [The tests' time](test-time.md) | Less building and waiting. The suite takes 13 minutes on two cores, and missed ten. | |
 | [Flaky tests of whole clusters](flaky-cluster-tests.md) | Packages that mount have their own namespaces, and the rig waits for what it had assumed. | |
+| [Flaky tests outside e2e/](flaky-simulated-tests.md) | How they were hunted, each cause with its rate, and which values are near their bounds. | |
 | [Reviews](review.md) | What models that had written none of the code found in it. | |
 | [Timing every command](command-times.md) | Which commands grew with the store, and what was done. | |
 | [The figures of 0.6.0](figures-0.6.0.md) | Every run beside 0.5.0's. The night costs the nodes 65% less CPU in a young store of 1,000 nodes and 25% less on 16, and misses its aims. On a noisy host, 16 nodes were slower than before. | |

@@ -36,6 +36,7 @@ The first version already had the cache's note, which seemed to do nothing. A st
 The probes mattered for another reason: a proxy may hold a thread for minutes for each connection that it cannot make.
 
 The last 0.4 s stay because the note is read only once a dial has failed or is late. To read it first would add a read to every ordinary backup.
+A job that spreads over several nodes does read it, since [its first dial may succeed by chance](flaky-simulated-tests.md#causes).
 
 **A wrong guess.** The test through tinyproxy first failed at enrolment. A token listed only three nodes of each site, and none of them was open. It now lists all of cell 0, within a terminal's line.
 

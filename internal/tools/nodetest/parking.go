@@ -1,6 +1,8 @@
 package nodetest
 
 import (
+	"slices"
+
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -56,3 +58,12 @@ func (c TwoSites) JoinWithoutCommits() (allow func()) {
 
 // ParkedBytes is the size of what ParkNoise parks.
 const ParkedBytes = 300 << 10
+
+// Admit returns once a backup that awaited an officer has been committed. To wait until the cluster is healthy would not do:
+// it counts as healthy with such a backup, and a status may show a cell as it was just before the admission.
+func (s *Steered) Admit(by *client.Client, id client.BackupID) {
+	c := TwoSites{Steered: s, Ctx: s.T.Context()}
+	require.NoError(s.T, by.Admit(c.Ctx, id))
+	s.Await("the admitted backup is no longer parked", func() bool { return !slices.Contains(c.Parked(""), id) })
+	s.Healthy()
+}

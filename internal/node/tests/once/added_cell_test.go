@@ -81,8 +81,7 @@ func parkForAnOfficer(s *nodetest.Steered, source string) (admit func()) {
 	require.ErrorIs(t, err, client.OneSite)
 	c.Heal()
 	return func() {
-		require.NoError(t, s.Client("").Admit(ctx, parked.ID))
-		s.Healthy()
+		s.Admit(s.Client(""), parked.ID)
 	}
 }
 

@@ -48,7 +48,7 @@ func TestR32_ParkedAndRunningBackupsOutlastARotation(t *testing.T) {
 		h.Must(writer.Write(data[20<<20:]))
 		require.NoError(t, writer.Close())
 		nodetest.Restores(t, pc, <-ended, data)
-		require.NoError(t, h.Client("").Admit(h.Ctx, waiting[0]))
+		h.Admit(h.Client(""), waiting[0])
 		h.restoresFromEachSiteAlone()
 		require.Empty(t, h.Parked(""))
 		require.Zero(t, h.opened(old.MasterSecret, wraps))

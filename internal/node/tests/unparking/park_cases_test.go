@@ -111,8 +111,7 @@ func TestJ8_ABackupThatWaitsForAnOfficerKeepsNothingOfItsErasedParent(t *testing
 			require.Less(t, int(site.ChunkBytes), parkedBytes+erasedBytes/4, site.Name)
 			require.Zero(t, site.OldestDeadByteAge, site.Name)
 		}
-		require.NoError(t, c.Client("").Admit(c.Ctx, waiting.ID))
-		c.Healthy()
+		c.Admit(c.Client(""), waiting.ID)
 		nodetest.Restores(t, c.Client("west"), waiting.ID, nodetest.NoiseBytes(2, parkedBytes))
 	})
 }
