@@ -17,3 +17,23 @@ About one test failed in each whole `go test ./...` on 32 loaded cores, and a di
 
 The first cause had been met before, and mended in each test alone: see [T31](bugs/T31-remount-keeps-old-cache.md).
 A namespace only for `e2e/` would have been worse than none, since it would hold the other packages' mounts for minutes.
+
+## The runs
+
+Four shuffled packages at a time shared six cores, on commits from a2c3c542 to 89354462. In 29 of the 33 runs, a script also froze each node for 50 to 800 ms about once in ten seconds.
+
+| What | Runs | Failed |
+| --- | --- | --- |
+| `locks`, `storage` | 5 each | 0 |
+| `fleet`, `sites` | 4 each | 0 |
+| `operate` | 4 | 3, each since `TestDevCommands/bad_input` saw that the script had paused a node |
+| `backups` | 3 | 0 |
+| `browse`, `s3`, `windows` | 2 each | 0 |
+| `laptop`, `upgrade` | 1 each | 0 |
+| Twenty tests of `backups` that rest on signals or timing | 6 each | 0 |
+| Four tests of hang-ups and pipes, after the fix of C70a | 20 each | 0 |
+| CI's recorded check; its check of outages | 5; 3 | 0 |
+| CI's short history on a disk; its known bugs | 2; 3 | 0 |
+
+So the runs found nothing that reading had not, and they are too few to rule out a test that fails once in ten runs. Freezes over a second, after which nodes give each other up, were not tried.
+The numeric bounds were logged in most runs. None that depends on chance or on load came near its limit.
