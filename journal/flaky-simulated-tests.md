@@ -15,6 +15,7 @@
 | Test | Failed | Cause | Fix |
 | --- | --- | --- | --- |
 | `TestALaptopThatReachesAFewNodes...` | 3 of 12 | The product. A large job whose first dial succeeded by chance knew of no miss, so it never read the cache's note, and waited up to 1.6 s for closed nodes. And the site that had a note won nearly every race, so the other seldom got one. | A job reads the notes before it spreads out, and a site without one is taken to be like the other. The test is unchanged. A new one makes the chance certain: it took 1.4 s, and now takes none. |
+| `TestANodePausedAtAnyStep...`, with the entry node at `shard.put` | 3 of 72 | The product. The backup's second try waits for the paused node's pack until that is 1.4 s old. A pause between two claims that began just before then lasted up to 0.3 s more. | The wait ends when the youngest pack is too old. The test is unchanged, and took under 1.46 s in 120 runs. |
 | `TestOneSourcesCrowdKeepsNoOtherWaitingASecond` | 1 of 31 | The test. From `small-10` on, the small backups' data was a prefix of the crowd's ninth backup. If the test was holding just that pack for its second, the small backup waited for the chunks that it shared. | The crowd has other seeds. The limit is the same. |
 | `TestR31_ASecondTryKeepsTheFilesThatAreWhole` | 1 of 19 | The test. It took each kept file to have three chunks, and the last has one. | It demands the exact count. |
 | Two tests in `once/added_cell_test.go` | 3 of 74 with stalled threads. One run of each without passed | The tests. They admitted a parked backup and waited until the cluster was healthy. It also counts as healthy while such a backup awaits an officer, and a status may show a cell as it was just before the admission. In the failure that was traced, the wait took no time and the backup was still parked. | `Steered.Admit` also waits until the backup is no longer parked. Four other tests with those steps use it too. No check changed. |

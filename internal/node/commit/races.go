@@ -89,8 +89,12 @@ func (c *Committer) ClaimWinners(ctx context.Context, l Loser, ids []vault.Chunk
 // awaitWinners is TryClaim, but while no node ails it waits for as long as a dead writer could have gone unnoticed.
 // It gives up on no pack that is younger than LeastPatience, which Displaced relies on.
 func (c *Committer) awaitWinners(ctx context.Context, l Loser, refs refset.Set) (missed refset.Set) {
-	began := time.Now()
-	return c.claimWhile(ctx, l.Sites, refs, l.Epochs, l.Patience+wire.DefaultPatience, func(id vault.PackID) bool {
+	began, longest := time.Now(), l.Patience+wire.DefaultPatience
+	var left time.Duration // until the youngest pack is too old to wait for, which no pause should outlast
+	for id := range refs {
+		left = max(left, longest-c.Clock.Now().Sub(id.Made()))
+	}
+	return c.claimWhile(ctx, l.Sites, refs, l.Epochs, min(longest, left), func(id vault.PackID) bool {
 		if c.Clock.Now().Sub(id.Made()).Abs() < LeastPatience {
 			return true
 		}
