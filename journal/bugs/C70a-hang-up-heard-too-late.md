@@ -1,6 +1,7 @@
 # C70a: On busy cores a hang-up could be heard too late
 
-Fixed on Linux, in builds without cgo, which the packages are. On macOS the race may remain.
+Fixed on Linux, in builds without cgo, which the packages are and the README asks for. A build with cgo keeps the race.
+macOS has no such call, so its client waits a second at the end of a stream. That narrows the race, and has never run.
 
 **How it showed.** Found by reading `TestR17_AHangUpNeverCutsADumpShort` for races. No backup was seen to meet it.
 A small program with the backup's own check, whose child sent a hang-up and ended, missed the signal in 10 of 52,650 runs on busy cores. In a backup, that would commit a dump that was cut short.
