@@ -195,6 +195,8 @@ the design moves on, so it may describe code that has gone. The last column says
 | [Flaky tests outside e2e/](flaky-simulated-tests.md) | How they were hunted, each cause with its rate, and which values are near their bounds. | |
 | [Reviews](review.md) | What models that had written none of the code found in it. | |
 | [Timing every command](command-times.md) | Which commands grew with the store, and what was done. | |
+| [The figures of 0.8.0](figures-0.8.0.md) | Every run beside 0.7.0, and each aim beside its figure, its floor and what bounds it. Most aims of the night are missed. | |
+| [Figures from before 0.8.0](figures-before-0.8.0.md) | The measurements that the manual had of earlier releases and builds. | |
 | [The figures of 0.6.0](figures-0.6.0.md) | Every run beside 0.5.0's. The night costs the nodes 65% less CPU in a young store of 1,000 nodes and 25% less on 16, and misses its aims. On a noisy host, 16 nodes were slower than before. | |
 | [The figures of 0.3.0](figures-0.3.0.md) | That release's measurements, with their aims, seeds and misses. | By [today's figures](../docs/figures.md) |
 

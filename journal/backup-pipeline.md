@@ -137,7 +137,7 @@ A stream is read steadily into up to 48 MiB of memory, even while the cluster is
 There is nothing to set. The first edit of a chunk of a large file, stream or image stores the whole chunk again, as fragments of 8 KiB. Later edits store only the fragments that they touch.
 Erasing the older backups still erases the overwritten bytes.
 
-Such a file takes more entries in the index, and [restores more slowly](../docs/figures.md#small-edits) as it ages. An edit that rewrites whole pages can cost whole chunks again, which is a [known issue](../docs/known-issues.md). These are always stored in whole chunks:
+Such a file takes more entries in the index, and [restores more slowly](figures-before-0.8.0.md#small-edits) as it ages. An edit that rewrites whole pages can cost whole chunks again, which is a [known issue](../docs/known-issues.md). These are always stored in whole chunks:
 
 - Files of up to 3 MiB, S3 objects, and streams that are saved with `--once`.
 - Data that has moved within its file, as in most dumps, and files that are mostly rewritten in long runs.

@@ -266,7 +266,7 @@ At both sizes and in every pair, it reclaimed 3 to 11% fewer chunks inside the w
 
 ### A GB of random bytes
 
-This ran after each run on 16 nodes, on one new cluster each time, by [the manual's method](../docs/figures.md#one-large-backup) with seed 31. The restored bytes matched.
+This ran after each run on 16 nodes, on one new cluster each time, by [the manual's method](figures-before-0.8.0.md#one-large-backup) with seed 31. The restored bytes matched.
 The cells give the three runs in order.
 
 | Nodes' CPU, s a GB | 0.5.0 | New | Ratio of medians |
@@ -391,7 +391,7 @@ The first night left more duplicates: 7,405 to 9,509 against 4,886 to 7,177. The
 
 ### The CPU for a GB
 
-This ran after each run on 16 nodes, with the same builds and [the manual's method](../docs/figures.md#one-large-backup).
+This ran after each run on 16 nodes, with the same builds and [the manual's method](figures-before-0.8.0.md#one-large-backup).
 To save time, each run used one new cluster for each kind of data, and not the median of three. The cells give the three runs in order.
 
 | Nodes' CPU, s a GB | 0.5.0 | New | Ratio of medians |

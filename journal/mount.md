@@ -197,4 +197,4 @@ name that the kernel remembers. `nbd` takes 64 connections, and requests of up t
 
 Large reads are faster, so give `tar` the flag `-b 2048`.
 Mapped files, `sendfile` and an overlay's copying go a page at a time, which is much slower.
-See the [figures](../docs/figures.md#mounts). Go programs can skip the kernel with [`OpenFS`](../docs/client.md).
+See the [figures](figures-before-0.8.0.md#mounts). Go programs can skip the kernel with [`OpenFS`](../docs/client.md).

@@ -148,7 +148,7 @@ Those commits, the upload's creation and its completion come to about 1.1 s. At 
 
 ## On 32 cores
 
-[The figures](../docs/figures.md#s3) have the last runs. By their medians, all three large transfers miss the aim of 80%: parts reach 57% of `backup`, one put 76%, and one get 68% of `restore`.
+[The figures](figures-before-0.8.0.md#s3) have the last runs. By their medians, all three large transfers miss the aim of 80%: parts reach 57% of `backup`, one put 76%, and one get 68% of `restore`.
 The single earlier run, in which the last two passed, flattered them. The benchmark's client read that get 8 KiB at a time. It now reads 1 MiB, and also sends parts of 32 MiB, but neither has been timed.
 
 One run with a million objects ended after about 260 s. Its figures and its verdict were lost: only the start of the output was kept, and warnings about a 500 on idle connections filled that.

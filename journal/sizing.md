@@ -20,11 +20,11 @@ These are rounded up from the measurements, to plan with.
 | The catalog, on every node of the cell | 700 bytes for a small backup, and its refset for a large one | [One store](one-store.md) |
 | An average machine's refset, once it has aged | 0.5 to 1.3 MB whole, and 120 to 220 KB a night in a chain of differences. The larger figures are for changes that fall all over it | A [model](refsets-as-differences.md#the-model), with the product's encoder |
 | Marking that refset | 4 to 12 ms whole, and 1.4 to 2.3 ms in a chain | The same |
-| Nodes' CPU to store new data at both sites | 35 s a GB | [Figures](../docs/figures.md#one-large-backup): about 23 s for each stored GB of text, and half as much again in a cluster of many cells |
+| Nodes' CPU to store new data at both sites | 35 s a GB | [Figures](figures-before-0.8.0.md#one-large-backup): about 23 s for each stored GB of text, and half as much again in a cluster of many cells |
 | Crossing the link, both ways together | 1.3 times what clients send | The same, and `bench night` for small backups |
-| Nodes' CPU to restore | 5 s a GB | [Figures](../docs/figures.md#one-large-backup): about 2 s on 16 nodes, and twice that in a cluster of many cells |
-| Restoring month-old backups from a disk that takes 200 requests a second | 45 MiB/s: half of the 90 measured with 4+2, since 8+2 takes up to twice the reads | [Figures](../docs/figures.md#restores-from-slow-disks), [wide packs](wide-packs.md) |
-| A cleanup cycle, in each cell | 8 s for a million packs, or 12 s with nothing marked yet, and 500 MB however many there are | [Figures](../docs/figures.md#cleanup) |
+| Nodes' CPU to restore | 5 s a GB | [Figures](figures-before-0.8.0.md#one-large-backup): about 2 s on 16 nodes, and twice that in a cluster of many cells |
+| Restoring month-old backups from a disk that takes 200 requests a second | 45 MiB/s: half of the 90 measured with 4+2, since 8+2 takes up to twice the reads | [Figures](figures-before-0.8.0.md#restores-from-slow-disks), [wide packs](wide-packs.md) |
+| A cleanup cycle, in each cell | 8 s for a million packs, or 12 s with nothing marked yet, and 500 MB however many there are | [Figures](figures-before-0.8.0.md#cleanup) |
 
 ## The catalog
 
