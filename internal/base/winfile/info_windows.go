@@ -130,6 +130,12 @@ func SetAttributes(path, list string) error {
 			return err
 		}
 		// Times of 0 change nothing, and nor would attributes of 0.
-		return winio.SetFileBasicInfo(file, &winio.FileBasicInfo{FileAttributes: now.FileAttributes&^all | wanted | windows.FILE_ATTRIBUTE_NORMAL})
+		next := now.FileAttributes&^all | wanted | windows.FILE_ATTRIBUTE_NORMAL
+		if writable := next &^ windows.FILE_ATTRIBUTE_READONLY; writable != next { // Wine sets no other attribute of a read-only file
+			if err := winio.SetFileBasicInfo(file, &winio.FileBasicInfo{FileAttributes: writable}); err != nil {
+				return err
+			}
+		}
+		return winio.SetFileBasicInfo(file, &winio.FileBasicInfo{FileAttributes: next})
 	})
 }
