@@ -3,6 +3,7 @@ package winfile
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -65,14 +66,18 @@ func TestOnWindowsAttributesAndTimesAreSet(t *testing.T) {
 	path, file := newFile(t)
 	modified := time.Date(2031, 2, 3, 4, 5, 6, 700, time.UTC)
 	require.NoError(t, SetModified(file, modified))
-	for _, list := range []string{"hidden,readonly,system", "hidden", ""} {
-		require.NoError(t, SetAttributes(path, list))
+	require.ErrorContains(t, SetAttributes(path, "hidden,sticky"), "sticky")
+	for step, list := range []string{"hidden,readonly,system", "hidden", ""} {
+		err := SetAttributes(path, list)
+		if step == 1 && errors.Is(err, windows.ERROR_ACCESS_DENIED) {
+			needtest.RealWindows(t) // without root, Wine does not open a read-only file to change its attributes
+		}
+		require.NoError(t, err)
 		info, err := Stat(file)
 		require.NoError(t, err)
 		require.Equal(t, list, info.AttributeNames())
 		require.True(t, modified.Equal(info.Modified), info.Modified)
 	}
-	require.ErrorContains(t, SetAttributes(path, "hidden,sticky"), "sticky")
 }
 
 func TestOnWindowsAWriterIsSeen(t *testing.T) {
