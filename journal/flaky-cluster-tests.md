@@ -37,3 +37,8 @@ Four shuffled packages at a time shared six cores, on commits from a2c3c542 to 8
 
 So the runs found nothing that reading had not, and they are too few to rule out a test that fails once in ten runs. Freezes over a second, after which nodes give each other up, were not tried.
 The numeric bounds were logged in most runs. None that depends on chance or on load came near its limit.
+
+## Without root
+
+A whole suite without root failed one test, and always would have. Wine could not mark a read-only file as hidden, so the client now sets read-only last.
+Nor can Wine then open that file to clear the mark, so without root `TestOnWindowsAttributesAndTimesAreSet` stops before that step. With root it checks what it did.
