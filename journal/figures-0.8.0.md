@@ -89,7 +89,8 @@ Two of the three runs reached my limit of 250 s during the last workload, so the
 | Erase and reclaim | 0.68, 0.65, 0.75; 19.13, 16.65, 23.06 | 1.23, 2.78, 1.51; 9.77, 9.43, 12.78 | |
 
 Three phases of thirteen miss the aim by their medians. The large file's restore has taken [1.0 to 1.2 s](figures-before-0.8.0.md#one-large-backup) with earlier code, and [4.5 to 7.4 s](cost-of-a-byte.md#beside-restic) with code before that.
-So it may follow the host's disk, or it may be a loss. 0.7.0 did not run beside it, so that is not known.
+So that file ran again, in turn with 0.7.0. Its restore took 3.99, 4.31 and 4.42 s, against 5.76, 1.63 and 4.48 s, and its first backup 2.48, 2.49 and 2.57 s, against 5.31, 2.42 and 2.58 s.
+No loss shows by the medians, though only 0.7.0 had a quick restore. Why the same restore takes either 1.6 s or over 4 s is not known.
 
 ## The aims for slow nodes
 
