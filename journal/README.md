@@ -185,6 +185,7 @@ the design moves on, so it may describe code that has gone. The last column says
 | [Checks of 0.8.0](checks-of-0.8.0.md) | Four runs of the recorded check, with 48 faults and 44,567 requests, and the 329 scripts of earlier bugs. Each failure has its cause, or says that it was not found. | |
 | [Checks of the new commit path](checks-of-the-new-commit-path.md) | Six runs of the recorded check, 246 seeds of the simulation, and trials where features meet. One wrong answer was found and fixed, and one slow restore was not traced. | |
 | [Checks of differences and rotation](checks-of-differences-and-rotation.md) | Fourteen runs of the recorded check with 225 faults, four of them upgrades, and an audit of what is written below level 4. Nothing was lost, and four runs kept a few chunks twice. | |
+| [The record of 0.8.0](record-of-0.8.0.md) | The check after the last fix: 318 faults and 76,194 requests with no loss, each lesser violation, the scripts of earlier bugs, and [a verdict for each promise](promises-0.8.0.md). | |
 | [Changed tests](changed-tests.md) | Whether each test that a fix changed is as strict as before. | |
 | [Power loss](power-loss.md) | File systems that are shut down under load. | |
 | [The manual's warnings](warnings.md) | Each was read for a wrong result, a loss or a leak that it excuses. Twelve did in 0.5.0, and eight more in the pages of 0.6.0. | |
