@@ -48,13 +48,13 @@ Given a config it uses that cluster, and leaves backups there that are locked fo
 	cmd.Flags().Float64Var(&options.Rate, "rate", 0, "after the first night, start so many backups a second, up to --at-once, and time each from when it was due")
 	cmd.Flags().IntVar(&options.Nights, "nights", night.Nights, "nights to play; the last takes the place of night 5")
 	everyFlag(cmd.Flags(), &options.Every)
-	// Gains night 5's time without erasures and cleanup (5.5 s on 0.4.0: docs/figures.md). Off, since a real night has them. Turn it on when
+	// Gains night 5's time without erasures and cleanup (5.5 s on 0.4.0: journal/figures-before-0.8.0.md). Off, since a real night has them. Turn it on when
 	// looking for what they cost. See journal/figures-0.3.0.md.
 	cmd.Flags().BoolVar(&options.NoCleanup, "no-cleanup", false, "leave erasure and cleanup out of night 5")
 	// Gains a store that ages without growing. Off, since it changes the workload. Turn it on to see whether a node's memory
 	// levels off. See journal/age-of-the-store.md.
 	cmd.Flags().IntVar(&options.Keep, "keep-nights", 0, "lock nothing, and after each night erase and clean up all but this many")
-	// Gains the cost of an election (the slowest backup took 0.67 to 0.78 s on 0.4.0: docs/figures.md). Off, since it disturbs the night's
+	// Gains the cost of an election (the slowest backup took 0.67 to 0.78 s on 0.4.0: journal/figures-before-0.8.0.md). Off, since it disturbs the night's
 	// time. Turn it on when failover has changed. See journal/failover.md.
 	cmd.Flags().BoolVar(&killLeader, "kill-leader", false, "kill a cell's leader halfway through night 5")
 	cmd.Flags().IntVar(&killNodes, "kill-nodes", 0, "kill this many nodes halfway through night 5, at most two of a cell, and start them after it")
@@ -71,7 +71,7 @@ Given a config it uses that cluster, and leaves backups there that are locked fo
 	// parking has changed. See journal/parking.md.
 	cmd.Flags().BoolVar(&options.SiteAway, "site-away", false, "park nights 2 to 4 at one site, and commit them during night 5")
 	cmd.MarkFlagsMutuallyExclusive("kill-leader", "kill-entry", "pause-leader", "pause-entry", "kill-nodes", "site-away")
-	// Gains the cost of full handshakes (a night of 8.2 s on 0.4.0: docs/figures.md). Off, since machines usually resume. Turn it on when
+	// Gains the cost of full handshakes (a night of 8.2 s on 0.4.0: journal/figures-before-0.8.0.md). Off, since machines usually resume. Turn it on when
 	// sizing for the night after a whole site's restart. See journal/resumption.md.
 	cmd.Flags().BoolVar(&options.NoResume, "no-resume", false, "let no machine resume its TLS session in night 5")
 	// Gains the cost of R19 once chunks lie in every cell, which takes a real store months. Off, since earlier releases cannot do it.

@@ -145,7 +145,7 @@ A source's credential sees only its own. Paths and labels are shown to those who
 	flags.Var(&until, "until", "list only backups made at this time or earlier")
 	flags.StringArrayVar(&labels, "label", nil, "list only backups with this label, as `NAME=VALUE` or NAME; may be repeated")
 	flags.BoolVar(&options.Parked, "parked", false, "list the backups that only one site has, in place of those that are saved")
-	// Gains a quicker listing (0.11 s for 10,200 backups, against 0.21 s: docs/figures.md). Off, since it leaves out paths and labels. Turn
+	// Gains a quicker listing (0.11 s for 10,200 backups, against 0.21 s: journal/figures-before-0.8.0.md). Off, since it leaves out paths and labels. Turn
 	// it on when a program needs neither. It has no journal entry.
 	flags.BoolVar(&brief, "brief", false, "leave out paths and labels, which take a read of each backup's key")
 	return command

@@ -100,7 +100,7 @@ one file is written straight to it.`,
 func restoreFlags(command *cobra.Command, options *client.RestoreOptions) {
 	flags := command.Flags()
 	flags.StringArrayVar(&options.Paths, "path", nil, "restore only this file or folder, a literal `PATH` in the backup or on its source; may be repeated")
-	// Gains a restore in place, which writes only what differs (an equal tree of 15,036 files takes 0.7 s of CPU: docs/figures.md). Off,
+	// Gains a restore in place, which writes only what differs (an equal tree of 15,036 files takes 0.7 s of CPU: journal/figures-before-0.8.0.md). Off,
 	// since it replaces the user's files. Turn it on when the backup's versions are wanted in their place. See journal/outage-day.md.
 	flags.BoolVar(&options.Overwrite, "overwrite", false, "replace what is in the way in a DEST that is not empty")
 	flags.StringArrayVar(&options.Exclude, "exclude", nil, "leave out what matches `PATTERN`, as the flag of backup does; may be repeated")
@@ -135,7 +135,7 @@ func (a *app) noteLeftOut(files uint64, cases []string) {
 }
 
 func (a *app) readFlags(command *cobra.Command, options *client.ReadOptions) {
-	// Gains a restore that goes first (in a storm of 200, ten such took 0.26 s and all 1.68 s: docs/figures.md). Off, since it holds up all
+	// Gains a restore that goes first (in a storm of 200, ten such took 0.26 s and all 1.68 s: journal/figures-before-0.8.0.md). Off, since it holds up all
 	// other restores. Turn it on when a few machines must be back before the rest. See journal/restore-storm.md.
 	command.Flags().BoolVar(&options.Critical, "critical", false, "go ahead of other restores, if the credential has the restore role or is for recovery")
 	options.Opened, options.LeftOut = a.noteIncomplete, a.noteLeftOut
