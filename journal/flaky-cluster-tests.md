@@ -42,3 +42,15 @@ The numeric bounds were logged in most runs. None that depends on chance or on l
 
 A whole suite without root failed one test, and always would have. Wine could not mark a read-only file as hidden, so the client now sets read-only last.
 Nor can Wine then open that file to clear the mark, so without root `TestOnWindowsAttributesAndTimesAreSet` stops before that step. With root it checks what it did.
+
+## Whole suites after these mends
+
+| Commit | How | Result |
+| --- | --- | --- |
+| 2e52e9ef0 | Shuffled, on 20 cores | Passed |
+| 8cec352ee | Shuffled, on 20 cores, without root | One test failed, for the reason above |
+| 8cec352ee | Shuffled, on 20 cores | Passed |
+| 0bbe18e3b | In CI, on 32 cores | Passed |
+| 13980980e | The `stalls` and `storage` packages together, on two cores, without root | Passed, in nine minutes |
+
+No test failed by chance in these. They are not three shuffled passes in a row, and the whole suite has not run on two cores.
