@@ -35,8 +35,21 @@ These are 572571af0, with 128 machines and seed 6301. The aims were set with 256
 | 3 | 1.10, 1.32, 1.16 | 0.70, 0.67, 1.05 | 63, 74, 74 | 21, 24, 29 | 128, 145, 125 | 63, 69, 85 |
 | 4 | 2.80, 3.34, 3.08 | **3.64, 3.72, 5.50** | 137, 164, 143 | 83, 86, 142 | 128, 144, 127 | 70, 76, 91 |
 
-**This is worse than [the sitting before](later-nights.md#on-32-cores),** where an ordinary night cost 19 ms and night 2's window was 0.81 of 0.7.0's. The seed, the host and the build all differ, and they were not parted.
+**This is worse than [the sitting before](later-nights.md#on-32-cores),** where an ordinary night cost 19 ms and night 2's window was 0.81 of 0.7.0's. The seed, the host and the build all differ.
 Night 2's p99 was 1.40 and 1.41 s in the two slow runs. Since 60a8b96cc the loser of a race may wait a second longer for the winner's pack, which would fit, but no backup was traced. Night 4's longer window has now shown twice.
+
+So a2c3c5420, from before that change, ran in turn with 13980980e, with the same seed and 128 machines. In the third pair the cores waited 456 and 333 s for their host, against 1 to 4 s in the others.
+
+| Night | Window, s: before | After | p99, s: before | After | Nodes, ms: before | After |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 3.83, 2.62, 8.02 | 2.67, 2.71, 8.15 | 3.58, 2.43, 7.50 | 2.48, 2.45, 7.53 | 297, 225, 473 | 238, 243, 475 |
+| 2 | 1.18, 1.02, 2.54 | 1.11, 1.03, 1.53 | 0.89, 0.85, 2.02 | 0.88, 0.84, 1.32 | 20.1, 23.8, 58.3 | 24.3, 22.2, 43.4 |
+| 3 | 0.72, 0.74, 1.58 | 0.72, 0.58, 1.67 | 0.57, 0.61, 1.22 | 0.58, 0.54, 1.34 | 17.1, 19.0, 34.6 | 19.6, 20.1, 39.0 |
+| 4 | 3.41, 3.68, 6.30 | 3.48, 3.25, 5.47 | 0.49, 0.76, 1.67 | 0.65, 0.70, 1.59 | 71, 85, 162 | 75, 69, 137 |
+
+Night 2's long window did not come back on a quiet host, so neither the seed nor 60a8b96cc causes it every time. Two quiet runs cannot rule out a wait that comes now and then. The later build also has 13793e328, which shortens that wait by up to 0.3 s, and 572571af0 did not.
+The ordinary night, night 3, cost about 20 ms and not 24, and a busy host doubled it for both builds. So most of that rise probably lay in the host.
+The later build was dearer on that night in all three pairs, by 1.1 and 2.5 ms in the quiet ones. That may be a real cost, but the earlier build's quiet runs differ by 1.9 ms, the other nights go both ways, and other commits lie between the builds.
 
 ### Small machines
 

@@ -50,8 +50,12 @@ These count the rounds that left a second copy. The pauses never stop, so this i
 
 The longer wait and asking again were not measured apart, and the fourth row shows no gain. Real nodes that were paused for up to 0.4 s now left none in 100 rounds, which is too few to show a change.
 
-A backup that is quick and loses no race makes no further call. A group or a put that takes over 0.4 s makes one to each of its site's hubs, which answer from memory. That cost was not timed.
+A backup that is quick and loses no race makes no further call. A group or a put that takes over 0.4 s makes one to each of its site's hubs, which answer from memory. That cost was not timed alone.
 A loser whose winner has died in another cell, unnoticed, waits until the pack is 1.4 s old, where it waited 0.4 s.
+
+With real trees on 128 machines, an ordinary night cost the nodes 17.1 and 19.0 ms a backup before this change (a2c3c5420), and 19.6 and 20.1 ms after it and others (13980980e). Night 2's window was 1.18 and 1.02 s before, and 1.11 and 1.03 s after.
+A third pair, on a busy host, gave 34.6 and 39.0 ms, and 2.54 and 1.53 s. So the change may cost 1 to 2.5 ms, which is near the noise, and no longer window showed.
+In another sitting 572571af0 had windows of 1.67 and 1.68 s in two runs of three. Those were not traced, so an occasional wait is not ruled out.
 
 ## The recorded check
 
