@@ -17,8 +17,10 @@ const (
 	// GuardLevel adds the log entries, records and messages that let the log judge what callers judged alone before.
 	GuardLevel Level = 3
 	// LineLevel adds all the formats of release 0.8.0, among them the records that keep a source's jobs apart.
-	LineLevel    Level = 4
-	highestLevel       = LineLevel
+	LineLevel Level = 4
+	// ProofLevel adds all the formats of release 0.9.0, among them the proofs that expiry and the repair of keys ask for.
+	ProofLevel   Level = 5
+	highestLevel       = ProofLevel
 )
 
 // Protocol is what this release agrees on in a TLS handshake. Later releases keep it, and differ by level.
@@ -29,7 +31,7 @@ const FormerProtocol = "lockvault/4"
 
 var (
 	// Release is the release that this source is, or leads up to.
-	Release = "0.8.0"
+	Release = "0.9.0"
 	// KnownLevel is the highest level that this program can read and write.
 	KnownLevel = highestLevel
 	// linkedLevel replaces it if the linker sets it. That is how the tests of upgrades make a second release.
