@@ -14,6 +14,7 @@ import (
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/records"
 	"github.com/lockvault/lockvault/internal/node/buckets"
+	"github.com/lockvault/lockvault/internal/node/enrol"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/receipt"
 	"github.com/lockvault/lockvault/internal/stores/twin"
@@ -114,7 +115,7 @@ func (st *step) finishImport(asked *api.Archive) error {
 
 // holdSources places one of an archive's holds on sources, unless one of its name stands. It is no person's, so its release takes two.
 func (s *Service) holdSources(ctx context.Context, a *api.Archive, hold *api.Hold) error {
-	local := s.Local(&vault.Identity{Name: "the import of archive " + a.Name, Roles: vault.RoleCompliance})
+	local := s.Local(enrol.ImportOf(a.Name))
 	standing, err := api.SourceHolds.Call(ctx, local, new(api.Empty))
 	if err != nil || len(catalog.Namesakes(standing.Holds, hold)) > 0 {
 		return err

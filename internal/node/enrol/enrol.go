@@ -8,6 +8,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -152,6 +153,9 @@ func bounded[Request, Reply any](serve handler[Request, Reply]) handler[Request,
 }
 
 func (s *Service) logHere(ctx context.Context, _ *vault.Identity, command *Command) (*Dates, error) {
+	if slices.ContainsFunc(command.Credentials, func(r *api.Credential) bool { return r.GetSerial() == "" }) {
+		return nil, vault.Errorf(vault.Invalid, "a credential's record needs a serial")
+	}
 	if command.Issues && command.Request != nil {
 		if err := s.omitRecorded(ctx, command.Request); err != nil {
 			return nil, err

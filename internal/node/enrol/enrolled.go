@@ -38,7 +38,7 @@ func lastRequestIn(state rsm.Reader) (last uint64) {
 
 // LastDate returns the latest date on which any credential was made or enrolled, up to a limit.
 func LastDate(state rsm.Reader, limit int64) (last int64) {
-	for _, stored := range state.Scan(recordKey(""), runningKey("")) {
+	for _, stored := range state.Scan(recordKey(firstSerial), runningKey("")) {
 		credential := new(api.Credential)
 		if decode(stored, credential) != nil {
 			continue

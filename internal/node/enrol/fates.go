@@ -34,6 +34,9 @@ func (s *Service) TakeCensus(ctx context.Context, ring *keyring.Ring) (*Census, 
 			return nil, vault.NoEffect(err)
 		}
 		for _, r := range found {
+			if r.Serial == "" {
+				return nil, errBlindNode
+			}
 			c.add(r)
 		}
 	}
@@ -147,6 +150,9 @@ func (s *Service) ListKept(ctx context.Context, ring *keyring.Ring) error {
 		return err
 	}
 	g := ring.Generation
+	if err := census.checkBeforeForce(g); err != nil {
+		return err
+	}
 	var parts [math.MaxUint8 + 1][]uint64
 	for _, r := range census.working {
 		if fateOf(g, r) > api.Fate_IN_DOUBT {

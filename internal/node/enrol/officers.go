@@ -88,7 +88,7 @@ func (s *Service) watchOfficers(ctx context.Context, _ uint64) {
 // recordedOfficers returns the names that have keyed records in a log, or in a node's copy.
 func recordedOfficers(state rsm.Reader) (names []string) {
 	for r := range records.List(state, record.Officer, nil) {
-		if r.Exists() {
+		if r.Exists() && !isMadeUpName(string(r.Key)) {
 			names = append(names, string(r.Key))
 		}
 	}

@@ -25,6 +25,9 @@ func isOfficer(r *api.Credential) bool {
 
 // recordIn returns the record of a serial, or nil.
 func recordIn(state rsm.Reader, serial string) *api.Credential {
+	if !maybeSerial(serial) {
+		return nil
+	}
 	record := new(api.Credential)
 	if stored := state.Get(recordKey(serial)); stored == nil || decode(stored, record) != nil {
 		return nil
@@ -34,7 +37,7 @@ func recordIn(state rsm.Reader, serial string) *api.Credential {
 
 // scan reads the whole registry.
 func scan(state rsm.Reader, wanted func(*api.Credential) bool) (found []*api.Credential) {
-	for _, stored := range state.Scan(recordKey(""), runningKey("")) {
+	for _, stored := range state.Scan(recordKey(firstSerial), runningKey("")) {
 		if record := new(api.Credential); decode(stored, record) == nil && wanted(record) {
 			found = append(found, record)
 		}

@@ -182,8 +182,11 @@ func merge(stored []byte, update *api.Credential) (*api.Credential, error) {
 func find(state rsm.Reader, request *api.ListCredentialsRequest) (*api.CredentialList, error) {
 	list := new(api.CredentialList)
 	from, to := recordKey(request.After+"\x00"), runningKey("")
-	if exact := recordKey(request.Match); request.OnlySerial || request.Match < runningMark && state.Get(exact) != nil {
-		from, to = exact, recordKey(request.Match+"\x00")
+	switch {
+	case maybeSerial(request.Match) && state.Get(recordKey(request.Match)) != nil:
+		from, to = recordKey(request.Match), recordKey(request.Match+"\x00")
+	case request.OnlySerial:
+		return list, nil
 	}
 	for _, value := range state.Scan(from, to) {
 		record := new(api.Credential)

@@ -117,7 +117,7 @@ func (s *service) draft(ctx context.Context, from *vault.Identity, keep []string
 		return nil, nil, vault.Errorf(vault.Invalid, "changing the master secret needs format level %d: run lockvault upgrade finish", vault.LineLevel)
 	}
 	ring := s.Keyring()
-	census, err := s.Credentials.TakeCensus(ctx, ring)
+	census, err := s.Credentials.TakeCensusFor(ctx, ring, from)
 	if err != nil {
 		return nil, nil, err
 	}
