@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -46,6 +47,8 @@ type WrittenArchive struct {
 	// Bytes is the size of its data files.
 	Bytes   uint64
 	LeftOut []LeftOut
+	// Untidy says why its work folder could not be removed, if so. The archive is whole all the same.
+	Untidy error
 }
 
 // LeftOut is a backup that a writing or an import has passed over.
@@ -81,14 +84,14 @@ func (c *Client) WriteArchive(ctx context.Context, name, dir string, options Arc
 	}
 	ctx, done := c.untilClosed(ctx)
 	defer done()
-	isEmpty, err := archive.CheckFolder(dir)
+	owner, err := archive.CheckFolder(dir)
 	if err != nil {
 		return nil, withKind(err)
 	}
 	if err := c.needArchives(ctx); err != nil {
 		return nil, err
 	}
-	if err := c.checkSources(ctx, options.Sources); err != nil {
+	if err := cmp.Or(c.checkSources(ctx, options.Sources), c.checkOwner(ctx, name, dir, owner)); err != nil {
 		return nil, err
 	}
 	asked := &api.Archive{Name: name, Sources: options.Sources, All: options.All, Recipient: options.Recipient.Fingerprint}
@@ -97,7 +100,7 @@ func (c *Client) WriteArchive(ctx context.Context, name, dir string, options Arc
 		return nil, err
 	}
 	w := &writing{Client: c, record: begun.Archive, taken: map[BackupID]bool{}}
-	if isEmpty && w.record.State != api.Archive_WRITING {
+	if owner == nil && w.record.State != api.Archive_WRITING {
 		return nil, vault.Errorf(Failed, "archive %q has been written already: choose another name, or retire that one", name)
 	}
 	if w.writer, err = archive.NewWriter(dir, w.record.Id, options.Recipient); err != nil {
@@ -111,8 +114,21 @@ func (c *Client) WriteArchive(ctx context.Context, name, dir string, options Arc
 	} else if err != nil {
 		return nil, fmt.Errorf(`%w; archive %q is unfinished and may hold backups: repeat the command, or retire it`, midway(withKind(err)), name)
 	}
-	w.Archive = archiveOf(w.record)
-	return &w.WrittenArchive, withKind(w.writer.Tidy())
+	w.Archive, w.Untidy = archiveOf(w.record), w.writer.Tidy()
+	return &w.WrittenArchive, nil
+}
+
+// checkOwner refuses the folder of another unfinished archive, before the cluster records this one.
+func (c *Client) checkOwner(ctx context.Context, name, dir string, owner []byte) error {
+	if owner == nil {
+		return nil
+	}
+	list, err := api.ListArchives.Call(ctx, c.anywhere(0).With(remote.Query), new(api.Empty))
+	isOwner := func(a *api.Archive) bool { return a.Name == name && a.IsLive() && bytes.Equal(a.Id, owner) }
+	if err != nil || slices.ContainsFunc(list.Archives, isOwner) {
+		return err
+	}
+	return archive.ErrOthersFolder(dir)
 }
 
 // chunksOf reads a backup that is held, and so needs no lease.
@@ -122,7 +138,9 @@ func (c *Client) chunksOf(id BackupID) *fetch.Reader {
 
 func (w *writing) run(ctx context.Context) error {
 	if w.record.State != api.Archive_WRITING { // an earlier try has done all but tidy up
-		if !w.writer.IsFinished() {
+		if finished, err := w.writer.IsFinished(); err != nil {
+			return err
+		} else if !finished {
 			return vault.Errorf(Locked, "archive %q has been finished in another folder", w.record.Name)
 		}
 		return w.eachHeld(ctx, w.record.Name, func(id BackupID, round uint32) error {

@@ -100,6 +100,9 @@ func (a *app) writeArchive(ctx context.Context, c *client.Client, name, dir stri
 	for _, l := range written.LeftOut {
 		a.note("left out backup %s of %s: %s", l.ID, human.Name(l.Source), l.Why)
 	}
+	if written.Untidy != nil {
+		a.note("the archive is whole, and its work folder is left: %v", written.Untidy)
+	}
 	a.printDone(map[string]any{
 		"name": written.Name, "backups": orEmpty(written.IDs), "left_out": orEmpty(written.LeftOut), "bytes": written.Bytes,
 		"digest": written.Digest, "recipient": written.Recipient, "cluster": written.Cluster,

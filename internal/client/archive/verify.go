@@ -3,6 +3,7 @@ package archive
 import (
 	"bytes"
 	"context"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"sync"
@@ -36,31 +37,32 @@ type verifier struct {
 	rotten refset.Set
 }
 
-// Verify reads every byte of every file, and checks that each backup has all of its chunks. progress may be nil.
+// Verify reads every byte of every file from its medium, and checks that each backup has all of its chunks. progress may be nil.
 // It fails only if it is stopped.
 func (r *Reader) Verify(ctx context.Context, progress func(done, total uint64)) (*Findings, error) {
-	v := &verifier{Reader: r, progress: progress, rotten: refset.Set{}}
+	fresh := *r // with no table that was read earlier
+	fresh.shelf = newShelf(r.dir, r.key, r.Index.Data)
+	defer fresh.Close()
+	v := &verifier{Reader: &fresh, progress: progress, rotten: refset.Set{}}
 	for _, f := range r.Index.Data {
 		v.total += f.Size
 	}
 	for _, name := range indexNames {
-		other, err := openIndex(r.dir, name, r.key)
-		if err == nil && !bytes.Equal(other.Seal.Archive.Digest, r.Seal.Archive.Digest) {
-			err = damaged(name, errSwapped)
-		}
-		v.checked(err)
+		v.checkFile(name, func() error { return v.checkIndex(name) })
 	}
 	for n := range r.Index.Catalogs {
 		for _, name := range catalogNames(n) {
-			_, err := r.readCatalog(n, name)
-			v.checked(err)
+			v.checkFile(name, func() error {
+				_, err := r.readCatalog(n, name)
+				return err
+			})
 		}
 	}
 	var files errgroup.Group
 	files.SetLimit(min(runtime.GOMAXPROCS(0), maxLanes))
 	for n := range r.Index.Data {
 		files.Go(func() error {
-			v.checked(v.checkData(ctx, n))
+			v.checkFile(dataName(n), func() error { return v.checkData(ctx, n) })
 			return nil
 		})
 	}
@@ -70,7 +72,21 @@ func (r *Reader) Verify(ctx context.Context, progress func(done, total uint64)) 
 	return &v.Findings, context.Cause(ctx)
 }
 
-func (v *verifier) checked(problem error) {
+func (v *verifier) checkIndex(name string) error {
+	other, err := openIndex(v.dir, name, v.key)
+	if err == nil && !bytes.Equal(other.Seal.Archive.Digest, v.Seal.Archive.Digest) {
+		return damaged(name, errSwapped)
+	}
+	return err
+}
+
+// checkFile runs a check on what the medium has of a file. This machine may remember what a bad disk never kept.
+func (v *verifier) checkFile(name string, check func() error) {
+	cached := dropCached(filepath.Join(v.dir, name))
+	problem := check()
+	if problem == nil && cached != nil {
+		problem = vault.Errorf(vault.Damaged, "the archive's file %s cannot be read from its medium: %v", name, cached)
+	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.Files++; problem != nil {

@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -50,45 +49,13 @@ type Writer struct {
 	pending        int // the bytes of that
 }
 
-// CheckFolder makes dir if need be, and refuses one that no writing could begin or resume in.
-func CheckFolder(dir string) (isEmpty bool, _ error) {
-	if err := folder.Make(folder.OS{}, dir); err != nil {
-		return false, err
-	}
-	entries, err := os.ReadDir(dir)
-	if err != nil {
-		return false, err
-	}
-	entries = slices.DeleteFunc(entries, func(e fs.DirEntry) bool { return e.Name() == tree.LostAndFound })
-	if len(entries) > 0 && !slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return e.Name() == workFolder }) {
-		return false, vault.Errorf(vault.Failed, "%s is not empty, and holds no unfinished archive: each archive needs a folder of its own", dir)
-	}
-	return len(entries) == 0, nil
-}
-
-// NewWriter begins or resumes the archive with an ID, in a folder that has passed CheckFolder. Close it.
-func NewWriter(dir string, id []byte, recipient *Recipient) (_ *Writer, err error) {
+// NewWriter begins or resumes the archive with an ID. Close it.
+func NewWriter(dir string, id []byte, recipient *Recipient) (*Writer, error) {
 	w := &Writer{dir: dir, id: id, recipient: recipient, firstFileBytes: firstFileBytes}
 	w.sorter = sorter{limit: runWants, create: func() (*os.File, error) {
 		return os.OpenFile(w.aside(sortFile), os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
 	}}
-	if err := folder.Make(folder.OS{}, w.aside("")); err != nil {
-		return nil, err
-	}
-	w.lock = flock.New(w.aside(lockFile))
-	if locked, err := w.lock.TryLock(); err == nil && !locked { // some file systems for tapes and shares have no locks
-		return nil, vault.Errorf(vault.Failed, "another command is writing to %s", dir)
-	}
-	switch owner, unread := os.ReadFile(w.aside(ownerFile)); {
-	case errors.Is(unread, fs.ErrNotExist):
-		err = w.note(ownerFile, id)
-	case unread == nil && !bytes.Equal(owner, id):
-		err = vault.Errorf(vault.Failed, "%s holds another archive, which is unfinished", dir)
-	default:
-		err = unread
-	}
-	if err != nil {
-		w.Close()
+	if err := w.claim(); err != nil {
 		return nil, err
 	}
 	return w, nil
@@ -112,9 +79,12 @@ func (w *Writer) HasChosen() bool {
 }
 
 // IsFinished reports whether an earlier try came to the end of Finish.
-func (w *Writer) IsFinished() bool {
+func (w *Writer) IsFinished() (bool, error) {
 	_, err := os.Stat(filepath.Join(w.dir, indexNames[len(indexNames)-1]))
-	return err == nil
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 // Note finds the chunks of a backup. It may be called for several at once.
@@ -209,14 +179,13 @@ func (w *Writer) removeSurplus(keep int) error {
 	return err
 }
 
-// Tidy removes the work folder, once the cluster knows that the archive is written.
-func (w *Writer) Tidy() error {
-	w.Close()
-	return errors.Join(os.RemoveAll(w.aside("")), folder.Sync(folder.OS{}, w.dir))
-}
-
 // Discard removes all that has been written, for an archive that has been retired meanwhile.
-func (w *Writer) Discard() error { return errors.Join(w.removeSurplus(0), w.Tidy()) }
+func (w *Writer) Discard() error {
+	if err := w.removeSurplus(0); err != nil {
+		return err
+	}
+	return w.Tidy()
+}
 
 // Close leaves the folder for a later try to resume in.
 func (w *Writer) Close() {
