@@ -37,8 +37,8 @@ type verifier struct {
 	rotten refset.Set
 }
 
-// Verify reads every byte of every file from its medium, and checks that each backup has all of its chunks. progress may be nil.
-// It fails only if it is stopped.
+// Verify reads every byte of every file from its medium, and checks that each backup has all of its chunks.
+// progress may be nil. It fails only if it is stopped.
 func (r *Reader) Verify(ctx context.Context, progress func(done, total uint64)) (*Findings, error) {
 	fresh := *r // with no table that was read earlier
 	fresh.shelf = newShelf(r.dir, r.key, r.Index.Data)

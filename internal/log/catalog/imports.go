@@ -184,3 +184,6 @@ func LockLeftOf(p *api.Past, today int64) *api.Span {
 	}
 	return &api.Span{Until: lock.Until, Nanos: lock.Length}
 }
+
+// Follows reports whether b is sure to be listed after a backup that is imported with a past.
+func (b *Backup) Follows(p *api.Past) bool { return b.Order > max(p.Order, orderAt(p.Created)) }

@@ -155,8 +155,15 @@ func (c *Committer) setConditions(ctx context.Context, b *Candidate, charged quo
 		return err
 	}
 	record.Waived, record.Caller, record.Terms = catalog.QuotaWaiver(record.Charge), b.From, b.Terms
-	if !b.Once && !b.Manifest.Object.HasRivals() {
+	if !b.Once && !b.HasRivals() {
 		record.Waived |= catalog.AnyName
 	}
 	return nil
+}
+
+// HasRivals reports whether the candidate is an object whose commit depends on the other versions of its key.
+// An imported one that is not versioned could overwrite the cluster's own (R31).
+func (b *Candidate) HasRivals() bool {
+	object := b.Manifest.Object
+	return object.HasRivals() || object != nil && b.Past != nil && !object.Versioned
 }

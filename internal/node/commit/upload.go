@@ -61,8 +61,8 @@ func (c *Committer) judgeName(ctx context.Context, b *Candidate) (verdict onceVe
 	switch object := b.Manifest.Object; {
 	case b.Alone && object != nil:
 		err = vault.Errorf(vault.Invalid, "an object of a bucket cannot be parked")
-	case object.HasRivals():
-		verdict.condition, err = c.Objects.Judge(ctx, b.Upload, object)
+	case b.HasRivals():
+		verdict.condition, err = c.Objects.Judge(ctx, b.Upload, object, b.Past)
 	case b.Once && b.Alone:
 		verdict, err = c.judgeOnceAlone(ctx, b.From, b.Upload, b.Manifest)
 		err = vault.NoEffect(err)

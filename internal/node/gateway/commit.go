@@ -74,7 +74,7 @@ func (g *Gateway) commitOpen(ctx context.Context, from *vault.Identity, request 
 		return nil, g.Committer.UnlessRoomComes(ctx, u.ID(), vault.Busy, vault.NoEffect(err))
 	}
 	b.From, b.Ticket, b.Terms, b.Stored.Began = from, ticket, terms, began
-	if request.Manifest.Object.HasRivals() && !u.Alone {
+	if b.HasRivals() && !u.Alone {
 		defer g.limitReservation(u.id)
 	}
 	reply, err := g.Committer.Commit(ctx, b)

@@ -31,6 +31,5 @@ func (g *Gateway) terms(ctx context.Context, from *vault.Identity, u *catalog.Up
 	if err := g.Imports.Admit(ctx, from, u, request.Past); err != nil || object == nil {
 		return nil, err
 	}
-	_, fence, err := g.Objects.Buckets.ReadToCommit(ctx, u.Source) // the rest is as it was where the object was put
-	return &twin.Terms{Fence: fence}, err
+	return g.Objects.TermsOfImport(ctx, u, object)
 }

@@ -36,8 +36,8 @@ func (s *Service) Terms(ctx context.Context, from *vault.Identity, u *catalog.Up
 		return terms, nil
 	}
 	object.Versioned = bucket.Versioning == api.Bucket_ENABLED
-	if (object.LockUntil != 0 || object.LegalHold) && !bucket.ObjectLock {
-		return nil, vault.Errorf(vault.Invalid, "bucket %q has no Object Lock", bucket.Name)
+	if err := checkObjectLock(bucket, object); err != nil {
+		return nil, err
 	}
 	if object.LegalHold {
 		if terms.Hold, err = firstHold(from, object); err != nil {
@@ -49,6 +49,13 @@ func (s *Service) Terms(ctx context.Context, from *vault.Identity, u *catalog.Up
 	}
 	terms.Lock = bucket.DefaultLock()
 	return terms, s.Twin.CheckLockOf(from, terms.Lock)
+}
+
+func checkObjectLock(bucket *api.Bucket, object *api.Object) error {
+	if (object.LockUntil != 0 || object.LegalHold) && !bucket.ObjectLock {
+		return vault.Errorf(vault.Invalid, "bucket %q has no Object Lock", bucket.Name)
+	}
+	return nil
 }
 
 // Versioned returns CommitReply.Versioned for an object that has been committed, perhaps by an earlier try.
@@ -78,15 +85,20 @@ func holdBy(requester string) *api.Hold {
 
 // Judge returns the condition under which the log may commit an upload as an object. It fails as Locked if the object's
 // own condition does not hold, or its multipart upload has ended. It waits a little for a rival or a change that is under way.
-func (s *Service) Judge(ctx context.Context, u *catalog.Upload, object *api.Object) (once *catalog.Once, err error) {
+// past is nil unless the object is imported.
+func (s *Service) Judge(
+	ctx context.Context, u *catalog.Upload, object *api.Object, past *api.Past,
+) (once *catalog.Once, err error) {
 	err = pace.Retry(ctx, site.ElectionPatience, func() (err error) {
-		once, err = s.tryJudge(ctx, u, object)
+		once, err = s.tryJudge(ctx, u, object, past)
 		return vault.NoEffect(err)
 	})
 	return once, err
 }
 
-func (s *Service) tryJudge(ctx context.Context, u *catalog.Upload, object *api.Object) (*catalog.Once, error) {
+func (s *Service) tryJudge(
+	ctx context.Context, u *catalog.Upload, object *api.Object, past *api.Past,
+) (*catalog.Once, error) {
 	hash := s.Keys.NameHash(u.Source, object.Name())
 	if err := s.Twin.ReserveName(ctx, u, hash); err != nil {
 		return nil, err
@@ -102,6 +114,9 @@ func (s *Service) tryJudge(ctx context.Context, u *catalog.Upload, object *api.O
 		}
 	}
 	once := catalog.OnceIn(state, u.Source, hash, u.Round)
+	if past != nil {
+		return once, s.checkSparesOwn(ctx, state, object, past)
+	}
 	if object.Condition == nil {
 		return once, nil
 	}

@@ -16,7 +16,8 @@ func TestAR3_NoWritingTakesAnotherArchivesFolder(t *testing.T) {
 	inOffice(t, func(o office) {
 		o.Save(nodetest.Noise(1, 1<<10), from("db"))
 		finished, _ := o.written("jan", false)
-		require.NoError(o, os.Mkdir(filepath.Join(finished, "unfinished"), 0o700)) // as a kill at the last step leaves it
+		// A kill at its last step leaves this.
+		require.NoError(o, os.Mkdir(filepath.Join(finished, "unfinished"), 0o700))
 		unfinished := o.TempDir()
 		ctx, cancel := context.WithCancel(o.Ctx)
 		defer cancel()
