@@ -53,6 +53,8 @@ const (
 	JobInput Kind = 140
 	// Archive has an archive's name as its key, and an api.Archive as its value. It is never removed.
 	Archive Kind = 160
+	// Lineage ties an imported redacted copy to the backups that it was made from. It is never removed.
+	Lineage Kind = 163
 	// KeptCredentials has a generation (4, big-endian) and a part (1) as its key. Its value is the byte 1, and in order
 	// the marks (8, big-endian) of the older certificates that the generation accepts.
 	KeptCredentials Kind = 170

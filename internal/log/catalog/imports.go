@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -50,21 +51,31 @@ func (b *Backup) nextOwnIn(r rsm.Reader, s Scope) *Backup {
 	return next
 }
 
+// incarnations yields the records and tombstones that this cell has of an origin.
+func incarnations(r rsm.Reader, cell vault.CellID, origin vault.BackupID) iter.Seq2[vault.BackupID, *Backup] {
+	return func(yield func(vault.BackupID, *Backup) bool) {
+		for home := range vault.Site(vault.Sites) {
+			first := origin.Again(cell, home, 0)
+			for k, raw := range rsm.ScanPrefix(r, append(backupTable.key(), first[:vault.StampBytes]...)) {
+				if id := idAtEnd(k); id.SameOrigin(origin) && !yield(id, decode[Backup](slices.Clone(raw))) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// barsImport reports whether a backup was erased or redacted, or awaits an officer's word on its removal.
+func (t *Tombstone) barsImport() bool { return t.GetErasure() != nil || t.GetHeldBack() != nil }
+
 // Incarnation returns what this cell has of an origin.
 func Incarnation(r rsm.Reader, cell vault.CellID, origin vault.BackupID) (live *Backup, erased []byte) {
-	for home := range vault.Site(vault.Sites) {
-		first := origin.Again(cell, home, 0)
-		for k, raw := range rsm.ScanPrefix(r, append(backupTable.key(), first[:vault.StampBytes]...)) {
-			id := idAtEnd(k)
-			if !id.SameOrigin(origin) {
-				continue
-			}
-			switch b := decode[Backup](slices.Clone(raw)); {
-			case b.Gone == nil:
-				live = GetBackup(r, id)
-			case b.Gone.Erasure != nil || b.Gone.HeldBack != nil:
-				erased = id[:]
-			}
+	for id, b := range incarnations(r, cell, origin) {
+		switch {
+		case b.Gone == nil:
+			live = GetBackup(r, id)
+		case b.Gone.barsImport():
+			erased = id[:]
 		}
 	}
 	return live, erased

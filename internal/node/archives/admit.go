@@ -10,7 +10,6 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
-	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/node/cases"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/stores/escrow"
@@ -21,14 +20,16 @@ const maxPastBytes = 512 << 10
 
 // find returns the backup that an origin has become, in whichever cell, or nil. It fails as Locked if that was erased.
 // Both sites answer, since either may be the first to log a commit or an erasure.
-func (s *Service) find(ctx context.Context, origin []byte) (found *api.Backup, _ error) {
+// With the origin's forebears, it also fails if one of those was.
+func (s *Service) find(ctx context.Context, origin []byte, forebears ...[]byte) (found *api.Backup, _ error) {
 	var mu sync.Mutex
 	var erased []byte
 	group, ctx := errgroup.WithContext(ctx)
 	for _, cell := range s.Peers.Map().OpenCells() {
 		for at := range vault.Site(vault.Sites) {
 			group.Go(func() error {
-				reply, err := findCall.Call(ctx, s.Peers.Cell(at, cell), &api.Past{Origin: origin})
+				asked := &api.Past{Origin: origin, Forebears: forebears}
+				reply, err := findCall.Call(ctx, s.Peers.Cell(at, cell), asked)
 				mu.Lock()
 				defer mu.Unlock()
 				if reply.GetBackup() != nil {
@@ -51,7 +52,7 @@ func (s *Service) find(ctx context.Context, origin []byte) (found *api.Backup, _
 }
 
 func (s *Service) serveFind(ctx context.Context, _ *vault.Identity, past *api.Past) (*api.Incarnation, error) {
-	origin, err := vault.ID16[vault.BackupID](past.Origin)
+	line, err := lineOf(past)
 	if err != nil {
 		return nil, err
 	}
@@ -62,12 +63,13 @@ func (s *Service) serveFind(ctx context.Context, _ *vault.Identity, past *api.Pa
 		return nil, err
 	}
 	reply := new(api.Incarnation)
-	s.Log.View(func(r rsm.Reader) {
-		var live *catalog.Backup
-		if live, reply.Erased = catalog.Incarnation(r, s.Peers.Self().CellID(), origin); live != nil {
-			reply.Backup = live.Listing()
-		}
-	})
+	state, release := s.Log.Snapshot()
+	defer release()
+	cell := s.Peers.Self().CellID()
+	if live, _ := catalog.Incarnation(state, cell, line[len(line)-1]); live != nil {
+		reply.Backup = live.Listing()
+	}
+	reply.Erased = catalog.ErasedIn(state, cell, line)
 	return reply, nil
 }
 
@@ -136,6 +138,12 @@ func (s *Service) admitImport(ctx context.Context, from *vault.Identity, past *a
 		return err
 	}
 	if _, err := s.lockLeft(past, today); err != nil {
+		return err
+	}
+	if err := s.checkLineage(ctx, past); err != nil {
+		return err
+	}
+	if err := s.noteLineage(ctx, past); err != nil {
 		return err
 	}
 	holds, err := courtsHolds(past)

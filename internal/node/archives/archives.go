@@ -60,11 +60,14 @@ type Config struct {
 }
 
 // Service is one node's part.
-type Service struct{ Config }
+type Service struct {
+	Config
+	originals originals
+}
 
 // New registers the calls.
 func New(config Config) *Service {
-	s := &Service{config}
+	s := &Service{Config: config}
 	api.WriteArchive.Handle(s.Server, s.write)
 	api.ImportArchive.Handle(s.Server, s.register)
 	api.RetireArchive.Handle(s.Server, s.retire)
@@ -76,6 +79,8 @@ func New(config Config) *Service {
 	readCall.Handle(s.Server, s.serveRead)
 	signCall.Handle(s.Server, s.serveSign)
 	findCall.Handle(s.Server, s.serveFind)
+	lineagesCall.Handle(s.Server, s.serveLineages)
+	noteLineageCall.Handle(s.Server, s.serveNoteLineage)
 	endRoundCall.Handle(s.Server, s.serveEndRound)
 	return s
 }
@@ -106,10 +111,12 @@ func archiveIn(r *record.Record) (chosen *api.Archive) {
 	return chosen
 }
 
+var errBehind = vault.Errorf(vault.Unavailable, "cell 0 has yet to catch up with the other site")
+
 // serveRead answers with an empty record for a name that has never been used.
 func (s *Service) serveRead(ctx context.Context, _ *vault.Identity, asked *api.Archive) (a *api.Archive, _ error) {
 	if !s.Compared() { // it may have forgotten a retirement, or a new round
-		return nil, vault.Errorf(vault.Unavailable, "cell 0 has yet to catch up with the other site")
+		return nil, errBehind
 	}
 	err := s.Store.Read(ctx, func(state rsm.Reader) error {
 		a = archiveIn(records.Get(state, record.Archive, []byte(asked.Name)))

@@ -134,6 +134,9 @@ func (s *Service) pasts(ctx context.Context, request *api.ArchiveHolds) (*api.Ar
 		}
 		return err
 	})
+	if err == nil {
+		err = s.addForebears(ctx, state, reply.Pasts)
+	}
 	for i, past := range reply.Pasts {
 		if past == nil {
 			reply.Pasts[i] = new(api.Past)

@@ -173,6 +173,8 @@ func (s *Service) lockLeft(past *api.Past, today int64) (*api.Span, error) {
 	return lock, err
 }
 
+var errAbsent = vault.Errorf(vault.NotFound, "the cluster does not have that backup")
+
 // adopt gives a backup that the cluster has already all that an archive knows to protect it.
 func (s *Service) adopt(ctx context.Context, from *vault.Identity, request *api.AdoptRequest) (*api.Backup, error) {
 	past := request.Past
@@ -188,10 +190,13 @@ func (s *Service) adopt(ctx context.Context, from *vault.Identity, request *api.
 	switch {
 	case err != nil:
 		return nil, err
-	case b == nil:
-		return nil, vault.Errorf(vault.NotFound, "the cluster does not have that backup")
+	case b == nil: // a refusal now saves its upload
+		return nil, cmp.Or(s.checkLineage(ctx, past), errAbsent)
 	case b.Source != past.Source:
 		return nil, vault.Errorf(vault.Failed, "backup %s has its ID, and is of another source", vault.BackupID(b.Id))
+	}
+	if err := s.noteLineage(ctx, past); err != nil { // an archive of 0.8.0 may have brought it without that
+		return nil, err
 	}
 	id := vault.BackupID(b.Id)
 	holds, err := courtsHolds(past)

@@ -691,6 +691,8 @@ type Past struct {
 	ShrunkFrom *Backup `protobuf:"bytes,24,opt,name=shrunk_from,json=shrunkFrom,proto3" json:"shrunk_from,omitempty"`
 	// An object's present tags, if they have changed since its commit.
 	Retagged *Object `protobuf:"bytes,25,opt,name=retagged,proto3" json:"retagged,omitempty"`
+	// Level 5, for a redacted copy: the IDs of the backups that it was made from, in any cluster, the first original first.
+	Forebears [][]byte `protobuf:"bytes,10300,rep,name=forebears,proto3" json:"forebears,omitempty"`
 	// The rest is set only in a request: the archive that is being imported, and the date by the client's clock.
 	Archive       string `protobuf:"bytes,26,opt,name=archive,proto3" json:"archive,omitempty"`
 	Round         uint32 `protobuf:"varint,27,opt,name=round,proto3" json:"round,omitempty"`
@@ -897,6 +899,13 @@ func (x *Past) GetRetagged() *Object {
 	return nil
 }
 
+func (x *Past) GetForebears() [][]byte {
+	if x != nil {
+		return x.Forebears
+	}
+	return nil
+}
+
 func (x *Past) GetArchive() string {
 	if x != nil {
 		return x.Archive
@@ -1028,6 +1037,113 @@ func (x *Incarnation) GetErased() []byte {
 	return nil
 }
 
+// Lineage is what a cluster has noted of an origin as it imported redacted copies. It needs level 5.
+type Lineage struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Origin []byte                 `protobuf:"bytes,1,opt,name=origin,proto3" json:"origin,omitempty"`
+	// As in its Past, if it was imported itself.
+	Forebears [][]byte `protobuf:"bytes,2,rep,name=forebears,proto3" json:"forebears,omitempty"`
+	// The imported copies whose first original it is.
+	Copies        [][]byte `protobuf:"bytes,3,rep,name=copies,proto3" json:"copies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lineage) Reset() {
+	*x = Lineage{}
+	mi := &file_internal_protocol_api_archive_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lineage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lineage) ProtoMessage() {}
+
+func (x *Lineage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_api_archive_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
+func (*Lineage) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_api_archive_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Lineage) GetOrigin() []byte {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
+func (x *Lineage) GetForebears() [][]byte {
+	if x != nil {
+		return x.Forebears
+	}
+	return nil
+}
+
+func (x *Lineage) GetCopies() [][]byte {
+	if x != nil {
+		return x.Copies
+	}
+	return nil
+}
+
+type Lineages struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Lineages      []*Lineage             `protobuf:"bytes,1,rep,name=lineages,proto3" json:"lineages,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lineages) Reset() {
+	*x = Lineages{}
+	mi := &file_internal_protocol_api_archive_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lineages) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lineages) ProtoMessage() {}
+
+func (x *Lineages) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_api_archive_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lineages.ProtoReflect.Descriptor instead.
+func (*Lineages) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_api_archive_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Lineages) GetLineages() []*Lineage {
+	if x != nil {
+		return x.Lineages
+	}
+	return nil
+}
+
 var File_internal_protocol_api_archive_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_archive_proto_rawDesc = "" +
@@ -1085,7 +1201,7 @@ const file_internal_protocol_api_archive_proto_rawDesc = "" +
 	"\x05round\x18\x02 \x01(\rR\x05round\x12\x18\n" +
 	"\abackups\x18\x03 \x03(\fR\abackups\">\n" +
 	"\x11ArchiveHoldsReply\x12)\n" +
-	"\x05pasts\x18\x01 \x03(\v2\x13.lockvault.api.PastR\x05pasts\"\xd5\x06\n" +
+	"\x05pasts\x18\x01 \x03(\v2\x13.lockvault.api.PastR\x05pasts\"\xf4\x06\n" +
 	"\x04Past\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\fR\x06origin\x12\x18\n" +
 	"\acreated\x18\x02 \x01(\x03R\acreated\x12\x16\n" +
@@ -1116,7 +1232,8 @@ const file_internal_protocol_api_archive_proto_rawDesc = "" +
 	"\x05lacks\x18\x17 \x03(\aR\x05lacks\x126\n" +
 	"\vshrunk_from\x18\x18 \x01(\v2\x15.lockvault.api.BackupR\n" +
 	"shrunkFrom\x121\n" +
-	"\bretagged\x18\x19 \x01(\v2\x15.lockvault.api.ObjectR\bretagged\x12\x18\n" +
+	"\bretagged\x18\x19 \x01(\v2\x15.lockvault.api.ObjectR\bretagged\x12\x1d\n" +
+	"\tforebears\x18\xbcP \x03(\fR\tforebears\x12\x18\n" +
 	"\aarchive\x18\x1a \x01(\tR\aarchive\x12\x14\n" +
 	"\x05round\x18\x1b \x01(\rR\x05round\x12\x19\n" +
 	"\basked_at\x18\x1c \x01(\x03R\aaskedAt\"O\n" +
@@ -1125,7 +1242,13 @@ const file_internal_protocol_api_archive_proto_rawDesc = "" +
 	"\x06backup\x18\x02 \x01(\fR\x06backup\"T\n" +
 	"\vIncarnation\x12-\n" +
 	"\x06backup\x18\x01 \x01(\v2\x15.lockvault.api.BackupR\x06backup\x12\x16\n" +
-	"\x06erased\x18\x02 \x01(\fR\x06erasedB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
+	"\x06erased\x18\x02 \x01(\fR\x06erased\"W\n" +
+	"\aLineage\x12\x16\n" +
+	"\x06origin\x18\x01 \x01(\fR\x06origin\x12\x1c\n" +
+	"\tforebears\x18\x02 \x03(\fR\tforebears\x12\x16\n" +
+	"\x06copies\x18\x03 \x03(\fR\x06copies\">\n" +
+	"\bLineages\x122\n" +
+	"\blineages\x18\x01 \x03(\v2\x16.lockvault.api.LineageR\blineagesB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
 
 var (
 	file_internal_protocol_api_archive_proto_rawDescOnce sync.Once
@@ -1140,7 +1263,7 @@ func file_internal_protocol_api_archive_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_api_archive_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_protocol_api_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_protocol_api_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_protocol_api_archive_proto_goTypes = []any{
 	(Archive_State)(0),        // 0: lockvault.api.Archive.State
 	(ArchiveChange_Step)(0),   // 1: lockvault.api.ArchiveChange.Step
@@ -1154,44 +1277,47 @@ var file_internal_protocol_api_archive_proto_goTypes = []any{
 	(*Past)(nil),              // 9: lockvault.api.Past
 	(*AdoptRequest)(nil),      // 10: lockvault.api.AdoptRequest
 	(*Incarnation)(nil),       // 11: lockvault.api.Incarnation
-	(*Signature)(nil),         // 12: lockvault.api.Signature
-	(*Bucket)(nil),            // 13: lockvault.api.Bucket
-	(*Hold)(nil),              // 14: lockvault.api.Hold
-	(*Ticket)(nil),            // 15: lockvault.api.Ticket
-	(*Churn)(nil),             // 16: lockvault.api.Churn
-	(*LinePlace)(nil),         // 17: lockvault.api.LinePlace
-	(*Timing)(nil),            // 18: lockvault.api.Timing
-	(*Backup)(nil),            // 19: lockvault.api.Backup
-	(*Object)(nil),            // 20: lockvault.api.Object
+	(*Lineage)(nil),           // 12: lockvault.api.Lineage
+	(*Lineages)(nil),          // 13: lockvault.api.Lineages
+	(*Signature)(nil),         // 14: lockvault.api.Signature
+	(*Bucket)(nil),            // 15: lockvault.api.Bucket
+	(*Hold)(nil),              // 16: lockvault.api.Hold
+	(*Ticket)(nil),            // 17: lockvault.api.Ticket
+	(*Churn)(nil),             // 18: lockvault.api.Churn
+	(*LinePlace)(nil),         // 19: lockvault.api.LinePlace
+	(*Timing)(nil),            // 20: lockvault.api.Timing
+	(*Backup)(nil),            // 21: lockvault.api.Backup
+	(*Object)(nil),            // 22: lockvault.api.Object
 }
 var file_internal_protocol_api_archive_proto_depIdxs = []int32{
 	0,  // 0: lockvault.api.Archive.state:type_name -> lockvault.api.Archive.State
 	2,  // 1: lockvault.api.ArchiveList.archives:type_name -> lockvault.api.Archive
 	2,  // 2: lockvault.api.ArchiveSeal.archive:type_name -> lockvault.api.Archive
-	12, // 3: lockvault.api.ArchiveSeal.signatures:type_name -> lockvault.api.Signature
+	14, // 3: lockvault.api.ArchiveSeal.signatures:type_name -> lockvault.api.Signature
 	1,  // 4: lockvault.api.ArchiveChange.step:type_name -> lockvault.api.ArchiveChange.Step
 	2,  // 5: lockvault.api.ArchiveChange.archive:type_name -> lockvault.api.Archive
 	4,  // 6: lockvault.api.ArchiveChange.seal:type_name -> lockvault.api.ArchiveSeal
-	13, // 7: lockvault.api.ArchiveChange.buckets:type_name -> lockvault.api.Bucket
-	14, // 8: lockvault.api.ArchiveChange.source_holds:type_name -> lockvault.api.Hold
-	15, // 9: lockvault.api.ArchiveChange.ticket:type_name -> lockvault.api.Ticket
+	15, // 7: lockvault.api.ArchiveChange.buckets:type_name -> lockvault.api.Bucket
+	16, // 8: lockvault.api.ArchiveChange.source_holds:type_name -> lockvault.api.Hold
+	17, // 9: lockvault.api.ArchiveChange.ticket:type_name -> lockvault.api.Ticket
 	2,  // 10: lockvault.api.ArchiveReply.archive:type_name -> lockvault.api.Archive
-	13, // 11: lockvault.api.ArchiveReply.buckets:type_name -> lockvault.api.Bucket
+	15, // 11: lockvault.api.ArchiveReply.buckets:type_name -> lockvault.api.Bucket
 	4,  // 12: lockvault.api.ArchiveReply.seal:type_name -> lockvault.api.ArchiveSeal
 	9,  // 13: lockvault.api.ArchiveHoldsReply.pasts:type_name -> lockvault.api.Past
-	14, // 14: lockvault.api.Past.holds:type_name -> lockvault.api.Hold
-	16, // 15: lockvault.api.Past.churn:type_name -> lockvault.api.Churn
-	17, // 16: lockvault.api.Past.place:type_name -> lockvault.api.LinePlace
-	18, // 17: lockvault.api.Past.timing:type_name -> lockvault.api.Timing
-	19, // 18: lockvault.api.Past.shrunk_from:type_name -> lockvault.api.Backup
-	20, // 19: lockvault.api.Past.retagged:type_name -> lockvault.api.Object
+	16, // 14: lockvault.api.Past.holds:type_name -> lockvault.api.Hold
+	18, // 15: lockvault.api.Past.churn:type_name -> lockvault.api.Churn
+	19, // 16: lockvault.api.Past.place:type_name -> lockvault.api.LinePlace
+	20, // 17: lockvault.api.Past.timing:type_name -> lockvault.api.Timing
+	21, // 18: lockvault.api.Past.shrunk_from:type_name -> lockvault.api.Backup
+	22, // 19: lockvault.api.Past.retagged:type_name -> lockvault.api.Object
 	9,  // 20: lockvault.api.AdoptRequest.past:type_name -> lockvault.api.Past
-	19, // 21: lockvault.api.Incarnation.backup:type_name -> lockvault.api.Backup
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	21, // 21: lockvault.api.Incarnation.backup:type_name -> lockvault.api.Backup
+	12, // 22: lockvault.api.Lineages.lineages:type_name -> lockvault.api.Lineage
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_api_archive_proto_init() }
@@ -1211,7 +1337,7 @@ func file_internal_protocol_api_archive_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_api_archive_proto_rawDesc), len(file_internal_protocol_api_archive_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
