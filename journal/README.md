@@ -47,6 +47,7 @@ the design moves on, so it may describe code that has gone. The last column says
 | [Saving a name once](saving-a-name-once.md) | The log has as few bytes of a name's keyed hash as set it apart, and one site reserves at the other. | |
 | [Objects as backups](objects-as-backups.md) | Order alone hides an overwritten version, two nodes keep a bucket's names in memory, and parts are cut again at their seams. | |
 | [The S3 endpoint](s3-endpoint.md) | A second program on versitygw, which follows ceph/s3-tests where two suites disagree. It lists what remains. | |
+| [Abandoned S3 writes](abandoned-writes.md) | The endpoint looks at the connection, and the gateway compares the dates of signatures. It lists the gap that remains. | |
 | [The Windows client](windows-client.md) | Reserved attributes, streams as `user.NAME`, the change journal's number for each file, and a second process that removes shadow copies. | |
 
 ## Restores

@@ -20,6 +20,14 @@ func LockUntil(date int64) *api.Span {
 
 // Change locks, holds, releases or tags the object with an ID.
 func (b *Bucket) Change(ctx context.Context, id []byte, change *api.ObjectChange) error {
+	if err := b.session.checkWaiting(); err != nil {
+		return err
+	}
+	return b.change(ctx, id, change)
+}
+
+// change is Change for tidying up, which goes on when the client has gone.
+func (b *Bucket) change(ctx context.Context, id []byte, change *api.ObjectChange) error {
 	change.Backup, change.KeyName = id, b.session.Key.Name
 	return b.session.config.ChangeObject(ctx, vault.BackupID(id), change)
 }
@@ -59,9 +67,9 @@ func (b *Bucket) discard(ctx context.Context, id []byte) error {
 }
 
 func (b *Bucket) eraseOrHide(ctx context.Context, id []byte, aborts bool) error {
-	err := b.Change(ctx, id, &api.ObjectChange{Action: api.ObjectChange_ERASE, Aborts: aborts})
+	err := b.change(ctx, id, &api.ObjectChange{Action: api.ObjectChange_ERASE, Aborts: aborts})
 	if vault.KindOf(err) == vault.Locked {
-		return b.Change(ctx, id, &api.ObjectChange{Action: api.ObjectChange_HIDE, Aborts: aborts})
+		return b.change(ctx, id, &api.ObjectChange{Action: api.ObjectChange_HIDE, Aborts: aborts})
 	}
 	return err
 }
@@ -243,6 +251,9 @@ func (b *Bucket) tryErasing(ctx context.Context, d deletion, earlier *api.Stored
 	}
 	newest, rest := found.Objects[0], found.Objects[1:]
 	if err := d.check.on(newest); err != nil {
+		return nil, err
+	}
+	if err := b.session.checkOvertaken(newest.Object); err != nil {
 		return nil, err
 	}
 	if err := b.eraseAll(ctx, rest); err != nil {

@@ -49,7 +49,13 @@ func (b *Bucket) Put(ctx context.Context, put *Put) (*api.StoredObject, error) {
 		StreamName: PathOf(o.Key), Paths: []string{PathOf(o.Key)}, Began: cmp.Or(put.Began, time.Now()),
 		Object: &backup.Object{Cell: vault.CellID(b.Cell), Conditional: o.HasRivals(), Stretches: b.stretches(put.Joined)},
 	}
-	job.Object.Describe = func() (*api.Object, error) { return o, body.end() }
+	job.Object.Describe = func() (*api.Object, error) {
+		if err := body.end(); err != nil {
+			return nil, err
+		}
+		o.Sent = b.session.sent(o)
+		return o, b.session.checkWaiting()
+	}
 	if len(put.Joined) == 0 {
 		if err := body.feed(job, put.Size); err != nil {
 			return nil, err
@@ -66,6 +72,8 @@ func (b *Bucket) Put(ctx context.Context, put *Put) (*api.StoredObject, error) {
 		return nil, body.failure
 	case api.RefusedWith(err, api.ErrBucketGone):
 		return nil, ErrNoBucket
+	case api.RefusedWith(err, api.ErrOvertaken):
+		return nil, b.session.overtaken()
 	case api.RefusedWith(err, api.ErrUploadEnded), kind == vault.NotFound && b.hasEnded(ctx, o): // its parts went with it
 		return nil, ErrNoUpload
 	case kind == vault.Locked && o.Condition != nil:

@@ -78,8 +78,10 @@ func (s *Store) read(ctx context.Context, request *api.BucketsRequest) (*api.Buc
 // Session acts for one S3 key. It is for one request, since it keeps what it has learnt of the key and of buckets.
 type Session struct {
 	*Store
-	Key   *api.S3Key
-	known *api.BucketsReply
+	Key *api.S3Key
+	// Sender may be nil.
+	Sender Sender
+	known  *api.BucketsReply
 }
 
 // Open returns nil if there is no such key. It looks a bucket up in the same call, if one is named.
@@ -157,6 +159,9 @@ func (s *Session) ChangeBucket(ctx context.Context, action api.BucketChange_Acti
 		if err := s.endFormerUploads(ctx, bucket.Name); err != nil {
 			return vault.NoEffect(err)
 		}
+	}
+	if err := s.checkWaiting(); err != nil {
+		return err
 	}
 	err := s.config.ChangeBucket(ctx, &api.BucketChange{Action: action, Bucket: bucket, KeyName: s.Key.Name})
 	if vault.KindOf(err) == vault.NotFound {

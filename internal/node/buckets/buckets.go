@@ -180,6 +180,8 @@ func (s *service) checkRoom(ctx context.Context, kind record.Kind, what string) 
 	}))
 }
 
+const calledOff = "deletion called off"
+
 // changed returns what a change makes of a bucket, and says what has happened. A bucket that does not exist is nil.
 func (s *service) changed(b *api.Bucket, change *api.BucketChange) (_ *api.Bucket, what string, _ error) {
 	asked := change.Bucket
@@ -218,7 +220,7 @@ func (s *service) changed(b *api.Bucket, change *api.BucketChange) (_ *api.Bucke
 	case api.BucketChange_SET_CLOSING:
 		b.Closing = asked.Closing
 		if b.Closing == 0 {
-			return b, "deletion called off", nil
+			return b, calledOff, nil
 		}
 		return b, "to be deleted if it is empty", nil
 	case api.BucketChange_DELETE:

@@ -10,6 +10,7 @@ import (
 	"github.com/lockvault/lockvault/internal/formats/record"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/records"
+	"github.com/lockvault/lockvault/internal/log/requests"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
@@ -63,10 +64,14 @@ func (r *Reader) ReadToCommit(ctx context.Context, source string) (*api.Bucket, 
 	case b.Closing == 0:
 		return b, fence, nil
 	}
-	if _, err := keepOpenCall.Call(ctx, r.peers.Cell(records.Home, 0), b); err != nil {
+	_, err = keepOpenCall.Call(ctx, r.peers.Cell(records.Home, 0), b)
+	switch {
+	case err == nil:
+		return nil, 0, vault.Errorf(vault.Busy, "bucket %q was about to be deleted", b.Name)
+	case vault.Transient(err) || ctx.Err() != nil:
 		return nil, 0, vault.Rekind(vault.Unavailable, err)
 	}
-	return nil, 0, vault.Errorf(vault.Busy, "bucket %q was about to be deleted", b.Name)
+	return nil, 0, vault.Errorf(vault.Failed, "cannot call off the deletion of bucket %q: %v", b.Name, err.Error())
 }
 
 // readAll asks this site first. Either has every change that was acknowledged.
@@ -104,9 +109,13 @@ func (s *service) serveCurrent(ctx context.Context, _ *vault.Identity, request *
 	})
 }
 
+// keptOpenBy stands for the requester in the audit trail.
+const keptOpenBy = "a write to the bucket"
+
 // serveKeepOpen calls off the deletion that its caller has seen.
 func (s *service) serveKeepOpen(ctx context.Context, _ *vault.Identity, seen *api.Bucket) (*api.Empty, error) {
-	err := s.Store.Change(ctx, nil, func(tx *records.Tx) error {
+	request := requests.Own(&catalog.Event{Action: "bucket", By: keptOpenBy, Source: seen.Source(), Detail: calledOff})
+	err := s.Store.Change(ctx, request, func(tx *records.Tx) error {
 		b := bucketIn(tx.Get(record.Bucket, []byte(seen.Name)))
 		if b == nil || b.Closing != seen.Closing {
 			return vault.Errorf(vault.NotFound, "that deletion is over")

@@ -31,6 +31,9 @@ func (s *Service) Terms(ctx context.Context, from *vault.Identity, u *catalog.Up
 	if err != nil {
 		return nil, err
 	}
+	if err := s.checkOvertaken(ctx, u.Source, object); err != nil {
+		return nil, err
+	}
 	terms := &twin.Terms{Fence: fence, Lock: u.Lock}
 	if object.Kind != api.Object_VERSION {
 		return terms, nil
@@ -120,7 +123,7 @@ func (s *Service) tryJudge(
 	if object.Condition == nil {
 		return once, nil
 	}
-	current, err := first(s.versions(ctx, state, u.Source, object.Name(), func(b *catalog.Backup) bool { return !b.Object.Hidden }))
+	current, err := first(s.versions(ctx, state, u.Source, object.Name(), isShown))
 	switch {
 	case err != nil:
 		return nil, err

@@ -77,6 +77,7 @@ func (e *endpoint) CreateBucket(ctx context.Context, in *s3.CreateBucketInput, _
 // A change that was running already may be older than the request, so only the one after it counts.
 func (r *request) createBucket(b *api.Bucket) (err error) {
 	alike, own := fmt.Sprintln(r.session.Key.AccessKey, b.Name, b.ObjectLock), false
+	r.life, r.session.Sender = r.endpoint.life, nil // others may rely on it after this client has hung up
 	for try := 0; try < 2 && !own; try++ {
 		_, err, _ = r.creations.Do(alike, func() (any, error) {
 			own = true

@@ -81,7 +81,7 @@ func newContent(reader io.Reader, size int64) *content {
 
 // body returns the content that a client sends. in points to the library's request, which may name an algorithm.
 func (r *request) body(in any, body io.Reader, size int64, algorithm types.ChecksumAlgorithm) *content {
-	c := newContent(io.MultiReader(clientBody{r.checkPayloadHash(body)}), size) // which reads nothing after the first EOF
+	c := newContent(io.MultiReader(clientBody{r.sender.timed(r.checkPayloadHash(body))}), size) // which reads nothing after the first EOF
 	if r.http.UserValue(unsizedKey{}) != nil {
 		c.size = unknownSize
 	}

@@ -115,7 +115,7 @@ func (e *endpoint) AbortMultipartUpload(ctx context.Context, in *s3.AbortMultipa
 
 // dropParts removes those of an upload that has ended, in the background.
 func (r *request) dropParts(upload []byte) {
-	life, bucket := r.life, r.bucket
+	life, bucket := r.endpoint.life, r.bucket
 	go func() { _ = bucket.DropParts(life, upload) }() // if not, the cluster does it
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/valyala/fasthttp"
 	"github.com/versity/versitygw/auth"
 	"github.com/versity/versitygw/backend"
@@ -35,11 +36,13 @@ type endpoint struct {
 	logger             *slog.Logger
 	uploads, downloads *semaphore.Weighted
 	creations          singleflight.Group
+	refusals           *refusals
 }
 
 func newEndpoint(life context.Context, config Config) *endpoint {
+	refused, _ := lru.New[[2]string, time.Duration](maxRefusals) // it fails only for a size below one
 	return &endpoint{
-		life: life, store: config.Store, logger: config.Logger,
+		life: life, store: config.Store, logger: config.Logger, refusals: refused,
 		uploads: semaphore.NewWeighted(transferBudget), downloads: semaphore.NewWeighted(transferBudget),
 	}
 }
@@ -55,6 +58,11 @@ type request struct {
 	*endpoint
 	http    *fasthttp.RequestCtx
 	session *objects.Session
+	// life is the endpoint's. For a write it also ends with the request, or when its sender hangs up.
+	life context.Context
+	end  context.CancelFunc
+	// sender is nil for a read.
+	sender *sender
 	// bucket is the one in its address, once a call has needed that.
 	bucket *objects.Bucket
 
@@ -70,7 +78,7 @@ type requestKey struct{}
 
 // request returns that of a call. The first call looks up the key, and with it a bucket, which may be "".
 func (e *endpoint) request(ctx context.Context, bucket string) (*request, error) {
-	r := &request{endpoint: e, http: ctx.(*fasthttp.RequestCtx)}
+	r := &request{endpoint: e, http: ctx.(*fasthttp.RequestCtx), life: e.life, end: func() {}}
 	if known, ok := r.http.UserValue(requestKey{}).(*request); ok {
 		return known, nil
 	}
@@ -90,8 +98,19 @@ func (e *endpoint) request(ctx context.Context, bucket string) (*request, error)
 			return nil, err
 		}
 	}
+	if !r.http.IsGet() && !r.http.IsHead() {
+		r.sender = r.newSender()
+		r.session.Sender = r.sender
+		r.life, r.end = r.sender.whileWaiting(e.life)
+	}
 	r.http.SetUserValue(requestKey{}, r)
 	return r, nil
+}
+
+// Close is called by the library once it has answered.
+func (r *request) Close() error {
+	r.end()
+	return nil
 }
 
 func (r *request) header(name string) string { return string(r.http.Request.Header.Peek(name)) }

@@ -100,7 +100,9 @@ type Object struct {
 	LockUntil int64 `protobuf:"varint,14,opt,name=lock_until,json=lockUntil,proto3" json:"lock_until,omitempty"`
 	LegalHold bool  `protobuf:"varint,15,opt,name=legal_hold,json=legalHold,proto3" json:"legal_hold,omitempty"`
 	// Level 3, with legal_hold: the name of the S3 key that asks, for the audit trail.
-	KeyName       string `protobuf:"bytes,860,opt,name=key_name,json=keyName,proto3" json:"key_name,omitempty"`
+	KeyName string `protobuf:"bytes,860,opt,name=key_name,json=keyName,proto3" json:"key_name,omitempty"`
+	// Level 5: when its client had sent the request, in Unix milliseconds by that client's clock. An upload has none.
+	Sent          int64 `protobuf:"varint,10500,opt,name=sent,proto3" json:"sent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -254,6 +256,13 @@ func (x *Object) GetKeyName() string {
 	return ""
 }
 
+func (x *Object) GetSent() int64 {
+	if x != nil {
+		return x.Sent
+	}
+	return 0
+}
+
 // Checksum is as S3 gives it: "CRC32", "FULL_OBJECT" or "COMPOSITE", and base64.
 type Checksum struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -373,7 +382,7 @@ var File_internal_protocol_api_object_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_object_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/protocol/api/object.proto\x12\rlockvault.api\"\xeb\x06\n" +
+	"\"internal/protocol/api/object.proto\x12\rlockvault.api\"\x80\a\n" +
 	"\x06Object\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.lockvault.api.Object.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1c\n" +
@@ -395,7 +404,8 @@ const file_internal_protocol_api_object_proto_rawDesc = "" +
 	"lock_until\x18\x0e \x01(\x03R\tlockUntil\x12\x1d\n" +
 	"\n" +
 	"legal_hold\x18\x0f \x01(\bR\tlegalHold\x12\x1a\n" +
-	"\bkey_name\x18\xdc\x06 \x01(\tR\akeyName\x1a:\n" +
+	"\bkey_name\x18\xdc\x06 \x01(\tR\akeyName\x12\x13\n" +
+	"\x04sent\x18\x84R \x01(\x03R\x04sent\x1a:\n" +
 	"\fHeadersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a;\n" +

@@ -35,6 +35,7 @@ func (m *Object) CloneVT() *Object {
 	r.LockUntil = m.LockUntil
 	r.LegalHold = m.LegalHold
 	r.KeyName = m.KeyName
+	r.Sent = m.Sent
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -153,6 +154,15 @@ func (m *Object) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Sent != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Sent))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x90
+		i--
+		dAtA[i] = 0xa0
 	}
 	if len(m.KeyName) > 0 {
 		i -= len(m.KeyName)
@@ -526,6 +536,9 @@ func (m *Object) SizeVT() (n int) {
 	l = len(m.KeyName)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Sent != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.Sent))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1410,6 +1423,25 @@ func (m *Object) UnmarshalVT(dAtA []byte) error {
 			}
 			m.KeyName = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 10500:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sent", wireType)
+			}
+			m.Sent = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Sent |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2563,6 +2595,25 @@ func (m *Object) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.KeyName = stringValue
 			iNdEx = postIndex
+		case 10500:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sent", wireType)
+			}
+			m.Sent = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Sent |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -37,6 +37,8 @@ var (
 	ErrBucketGone  = vault.Errorf(vault.Locked, "the object's bucket has been deleted")
 	ErrUploadEnded = vault.Errorf(vault.Locked, "the multipart upload has been completed or aborted")
 	ErrVersioned   = vault.Errorf(vault.Locked, "the object's bucket has been given versioning")
+	ErrOvertaken   = vault.Errorf(vault.Locked,
+		"the key has been written to since this request was signed: send it again, and check the client's clock")
 )
 
 // RefusedWith reports whether an error is one of those refusals. Only an error's kind and its text cross the wire.
