@@ -33,6 +33,8 @@ type Comparison struct {
 	// Former, if set, has files that those all lack. Returned is what is new in the ones that have come back.
 	Former   *Backup
 	Returned Amount
+	// Addition is set if the new backup has lost much soon after its line has grown.
+	Addition *Addition
 
 	// Suspect says that the comparison has found a reason for doubt, or has had to skip a check.
 	Suspect bool
@@ -84,6 +86,7 @@ func (c Comparison) verdict(b *Backup) verdict {
 	} else {
 		c.judgeByLast(&v, b)
 		c.judgeByFuller(&v, b)
+		c.judgeAddition(&v, b)
 	}
 	if b.Tracked {
 		v.churn.Turn = c.turn()

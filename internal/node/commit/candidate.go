@@ -101,7 +101,7 @@ func (c *Committer) Compare(ctx context.Context, b *Candidate, sound tree.Survey
 	}
 	b.compared, err = c.Comparer.Compare(ctx, compare.Newcomer{
 		Surveyed: sound, Source: source, Line: b.identity.Line(b.filters), Manifest: b.Manifest,
-		Deserted: b.Deserted, Incomplete: b.Incomplete,
+		Deserted: b.Deserted, Incomplete: b.Incomplete, Size: catalog.Amount{Bytes: b.Summary.LogicalBytes, Files: b.Summary.Files},
 		Parent: compare.Parent{ID: b.Upload.Parent, Refs: b.ParentRefs, Root: b.ParentRoot},
 	})
 	return err

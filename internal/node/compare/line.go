@@ -23,6 +23,7 @@ type Newcomer struct {
 	Source   string
 	Line     policy.Line
 	Manifest *api.Manifest
+	Size     catalog.Amount
 	// These are as in a CommitRequest.
 	Deserted   [][]byte
 	Incomplete bool
@@ -63,6 +64,8 @@ func (s *Service) compare(ctx context.Context, n Newcomer) (c catalog.Comparison
 	var others []*relative
 	if last == nil {
 		c, others, err = s.compareFirst(ctx, n)
+	} else if c.Last != nil && refusalIn(err) == nil {
+		s.countSinceAddition(ctx, n, scope, &c)
 	}
 	c.Series = n.Line.Series
 	switch {

@@ -67,6 +67,7 @@ func (s *Service) rejudge(ctx context.Context, id vault.BackupID) error {
 	}
 	compared, err := s.compare(ctx, Newcomer{
 		Surveyed: now.tree, Source: b.Source, Line: b.Line(), Manifest: now.manifest, Incomplete: b.Incomplete, stored: b,
+		Size: catalog.Amount{Bytes: b.LogicalBytes, Files: b.Files},
 	})
 	if err != nil {
 		return err

@@ -114,7 +114,10 @@ func (g *Gateway) makeDurable(ctx context.Context, u *upload, request *api.Commi
 		Manifest: manifest, Deserted: request.Deserted, Incomplete: request.Incomplete, AllowEmpty: request.AllowEmpty, Once: request.Once,
 		Past: request.Past,
 	}
-	summary, err := g.survey(ctx, u, root, rights, func(sound tree.Surveyed) error { return g.Committer.Compare(ctx, b, sound) })
+	summary, err := g.survey(ctx, u, root, rights, func(sound tree.Surveyed, summary tree.Summary) error {
+		b.Summary = summary
+		return g.Committer.Compare(ctx, b, sound)
+	})
 	if err != nil {
 		return nil, err
 	}
