@@ -5,7 +5,6 @@ import (
 	"errors"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -22,10 +21,7 @@ import (
 // longestStall is how long a backup may get no further.
 const longestStall = 6 * time.Hour
 
-var (
-	errStalled = errors.New("the backup got no further for six hours")
-	errCommand = errors.New("the job's command is not on this machine")
-)
+var errStalled = errors.New("the backup got no further for six hours")
 
 func (a *agent) run(ctx context.Context, t *task) {
 	running, stop := context.WithCancelCause(ctx)
@@ -80,7 +76,7 @@ func (a *agent) backUp(ctx context.Context, job *api.Job, shown *evidence, progr
 	if err := checkNoSecrets(job, secretFolders); err != nil {
 		return nil, err
 	}
-	input, err := a.inputOf(job)
+	input, err := a.inputOf(ctx, job)
 	if err != nil {
 		return nil, err
 	}
@@ -106,7 +102,7 @@ func (a *agent) backUp(ctx context.Context, job *api.Job, shown *evidence, progr
 	return c.Backup(ctx, input, options)
 }
 
-func (a *agent) inputOf(job *api.Job) (client.Input, error) {
+func (a *agent) inputOf(ctx context.Context, job *api.Job) (client.Input, error) {
 	switch {
 	case job.Image != "":
 		return client.Image(job.File, job.Image), nil
@@ -115,14 +111,15 @@ func (a *agent) inputOf(job *api.Job) (client.Input, error) {
 	case job.Command == "":
 		return client.Paths(job.Paths...), nil
 	}
-	program, err := filepath.Abs(filepath.Join(a.CommandDir, job.Command)) // a bare name would be looked for in PATH
+	var line []string
+	found, err := findProgram(a.CommandDir, job.Command)
 	if err == nil {
-		program, err = exec.LookPath(program)
+		line, err = found.commandLine(ctx)
 	}
 	if err != nil {
 		return client.Input{}, errors.Join(errCommand, err)
 	}
-	command := exec.Command(program) //nolint:noctx // the backup stops it
+	command := exec.Command(line[0], line[1:]...) //nolint:noctx // the backup stops it
 	command.Stderr = os.Stderr
 	return client.Command(job.File, command), nil
 }

@@ -187,6 +187,6 @@ func TestTheClusterCannotNameAProgramOutsideTheFolderOfCommands(t *testing.T) {
 		_, err := a.backUp(t.Context(), job, new(evidence), nil)
 		require.ErrorContains(t, err, "no folder or arguments")
 	}
-	_, err := new(agent).inputOf(&api.Job{Command: "true"})
+	_, err := new(agent).inputOf(t.Context(), &api.Job{Command: "true"})
 	require.ErrorIs(t, err, errCommand)
 }

@@ -1,0 +1,121 @@
+package agent
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+
+	"mvdan.cc/sh/v3/syntax"
+)
+
+// A shell gives a pipeline the status of its last command, so "dump | gzip" exits 0 after a failed dump, and the
+// fragment would be saved as whole. The agent therefore runs a shell script with pipefail, and refuses a script that has
+// a pipeline if its shell lacks that option (R17).
+
+// maxScriptBytes bounds what is searched for a pipeline.
+const maxScriptBytes = 4 << 20
+
+var errCommand = errors.New("the job's command cannot be run on this machine")
+
+// shells are those that POSIX describes.
+var shells = []string{"sh", "bash", "dash", "ash", "ksh", "ksh93", "mksh", "zsh", "yash", "posh"}
+
+// program is a job's command, as it lies on this machine.
+type program struct {
+	path string
+	// script is nil unless it is a batch file, or names its interpreter.
+	script []byte
+}
+
+func findProgram(folder, name string) (*program, error) {
+	path, err := filepath.Abs(filepath.Join(folder, name)) // a bare name would be looked for in PATH
+	if err == nil {
+		path, err = exec.LookPath(path)
+	}
+	if err != nil {
+		return nil, err
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	p, content := &program{path: path}, bufio.NewReader(file)
+	if start, _ := content.Peek(2); string(start) == "#!" || p.isBatchFile() {
+		p.script, err = io.ReadAll(io.LimitReader(content, maxScriptBytes+1))
+	}
+	return p, err
+}
+
+func (p *program) isBatchFile() bool {
+	return slices.Contains([]string{".bat", ".cmd"}, strings.ToLower(filepath.Ext(p.path)))
+}
+
+// commandLine returns how to start the program so that no failure in a pipeline is lost.
+func (p *program) commandLine(ctx context.Context) ([]string, error) {
+	shell, options := p.shell()
+	switch {
+	case shell == nil && p.isBatchFile() && batchHasPipeline(p.script):
+		return nil, fmt.Errorf("%s has a pipeline, in which cmd.exe would hide a failed dump: let the dump write to standard output itself", p.path)
+	case shell == nil:
+		return []string{p.path}, nil
+	}
+	strict := slices.Concat(shell, []string{"-o", "pipefail"})
+	if exec.CommandContext(ctx, strict[0], slices.Concat(strict[1:], []string{"-c", ":"})...).Run() == nil {
+		return slices.Concat(strict, options, []string{p.path}), nil
+	}
+	if err := checkNoPipeline(p.script); err != nil {
+		return nil, fmt.Errorf(`the shell of %s has no pipefail, and would hide a failed dump: make "#!/bin/bash" its first line (%w)`, p.path, err)
+	}
+	return []string{p.path}, nil
+}
+
+// shell splits a shell script's first line where an option can be added. It returns nil for any other program.
+// For "#!/usr/bin/env -S bash --norc -e", that is after "--norc", since long options must come first.
+func (p *program) shell() (start, options []string) {
+	first, _, _ := bytes.Cut(p.script, []byte("\n"))
+	line, isScript := strings.CutPrefix(string(first), "#!")
+	words := strings.Fields(line)
+	at := slices.IndexFunc(words, func(word string) bool { return slices.Contains(shells, filepath.Base(word)) })
+	if !isScript || at < 0 {
+		return nil, nil
+	}
+	at++
+	for at < len(words) && strings.HasPrefix(words[at], "--") && words[at] != "--" {
+		at++
+	}
+	return words[:at], words[at:]
+}
+
+func checkNoPipeline(script []byte) (found error) {
+	if len(script) > maxScriptBytes {
+		return fmt.Errorf("it has over %d bytes, and so cannot be searched for pipelines", maxScriptBytes)
+	}
+	file, err := syntax.NewParser().Parse(bytes.NewReader(script), "")
+	if err != nil {
+		return fmt.Errorf("it cannot be searched for pipelines: %w", err)
+	}
+	syntax.Walk(file, func(node syntax.Node) bool {
+		if joined, ok := node.(*syntax.BinaryCmd); ok && (joined.Op == syntax.Pipe || joined.Op == syntax.PipeAll) {
+			found = fmt.Errorf("line %d has a pipeline", joined.OpPos.Line())
+		}
+		return found == nil
+	})
+	return found
+}
+
+// batchText matches all in a batch file that may hold a bar which is no pipe: comments, quotes, escapes and "||".
+var batchText = regexp.MustCompile(`(?im)^[ \t@]*(rem\b|::).*|"[^"\n]*"?|\^.|\|\|`)
+
+func batchHasPipeline(script []byte) bool {
+	return bytes.Contains(batchText.ReplaceAll(script, nil), []byte("|"))
+}

@@ -1,0 +1,68 @@
+package agent
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// startScript returns what a script prints when the agent runs it, or why it fails.
+func startScript(t *testing.T, script string) (string, error) {
+	dir := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(dir, "dump"), []byte(script), 0o600))
+	p, err := findProgram(dir, "dump")
+	require.Error(t, err, "it is not executable")
+	require.Nil(t, p)
+	// Another process makes the program, since a file that this one has had open for writing may be busy.
+	require.NoError(t, exec.Command("install", filepath.Join(dir, "dump"), filepath.Join(dir, "records")).Run())
+	p, err = findProgram(dir, "records")
+	require.NoError(t, err)
+	line, err := p.commandLine(t.Context())
+	if err != nil {
+		return "", err
+	}
+	out, err := exec.Command(line[0], line[1:]...).Output()
+	return string(out), err
+}
+
+func TestEX7_AFailureInAPipelineFailsTheScript(t *testing.T) {
+	for _, first := range []string{
+		"#!/bin/bash", "#! /bin/bash -e", "#!/bin/bash -", "#!/bin/bash --", "#!/bin/bash --norc", "#!/usr/bin/env bash", "#!/bin/sh",
+	} {
+		_, err := startScript(t, first+"\n(echo half; exit 2) | cat\n")
+		require.Error(t, err, first)
+		out, err := startScript(t, first+"\n# no | pipe\ncase a in a|b) false || echo 'whole |' \"${0##*/}\" $#;; esac\n")
+		require.NoError(t, err, first)
+		require.Equal(t, "whole | records 0\n", out, first)
+	}
+	out, err := startScript(t, "#!/bin/bash\necho whole | cat\n")
+	require.NoError(t, err)
+	require.Equal(t, "whole\n", out)
+}
+
+func TestEX7_AShellWithoutPipefailRunsNoPipeline(t *testing.T) {
+	for script, why := range map[string]string{
+		"\ndump |\n  gzip\n":              "line 2 has a pipeline",
+		"\nsave() { a && b | c; }\nsave":  "line 2 has a pipeline",
+		"\n\necho \"$(dump | gzip)\"\n":   "line 3 has a pipeline",
+		"\ncat <<END\n`dump | gzip`\nEND": "line 3 has a pipeline",
+		"\nif":                            "cannot be searched",
+	} {
+		_, err := (&program{path: "records", script: []byte("#!/no/such/sh" + script)}).commandLine(t.Context())
+		require.ErrorContains(t, err, why)
+		require.ErrorContains(t, err, `make "#!/bin/bash" its first line`)
+	}
+}
+
+func TestEX7_ABatchFileRunsNoPipeline(t *testing.T) {
+	for script, runs := range map[string]bool{
+		"@echo off\r\ndump | gzip\r\n":                                false,
+		"REM a | b\r\n:: a | b\r\ndump \"a|b\" a^|b || exit /b 1\r\n": true,
+	} {
+		_, err := (&program{path: `C:\commands\records.CMD`, script: []byte(script)}).commandLine(t.Context())
+		require.Equal(t, runs, err == nil, script)
+	}
+}
