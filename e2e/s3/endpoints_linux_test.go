@@ -95,10 +95,10 @@ func badBodyStoresNothing(t *testing.T, _ *e2e.S3, east, west user) {
 		require.Equal(t, "BadDigest", codeOf(east.PutObject(ctx, wrong)))
 		wrong = &s3.PutObjectInput{Bucket: bucket, Key: key, Body: bytes.NewReader(data), ContentMD5: new("AAAAAAAAAAAAAAAAAAAAAA==")}
 		require.Equal(t, "BadDigest", codeOf(east.PutObject(ctx, wrong)))
-		require.Contains(t, sendByHand(east, *key, fmt.Sprint("Content-Length: ", size), data[:size-1]), status)
+		require.Contains(t, sendByHand(east, *key, fmt.Sprint("Content-Length: ", size), data[:size-1], true), status)
 		require.Equal(t, "NoSuchKey", codeOf(west.get(*key)))
 	}
-	require.Contains(t, sendByHand(east, *key, "Content-Length: 5", []byte("whole")), " 200 ")
+	require.Contains(t, sendByHand(east, *key, "Content-Length: 5", []byte("whole"), false), " 200 ")
 	west.requireHas(*key, []byte("whole"))
 }
 
@@ -111,10 +111,10 @@ func bodyNeedsNoLength(t *testing.T, _ *e2e.S3, east, west user) {
 			body = fmt.Appendf(body, "%x\r\n%s\r\n", len(chunk), chunk)
 		}
 		for _, cut := range [][]byte{body, body[:len(body)/2]} {
-			require.Contains(t, sendByHand(east, key, chunked, cut), " 400 ")
+			require.Contains(t, sendByHand(east, key, chunked, cut, true), " 400 ")
 			require.Equal(t, "NoSuchKey", codeOf(west.get(key)))
 		}
-		require.Contains(t, sendByHand(east, key, chunked, append(body, end...)), " 200 ")
+		require.Contains(t, sendByHand(east, key, chunked, append(body, end...), false), " 200 ")
 		west.requireHas(key, data)
 	}
 }
@@ -168,7 +168,8 @@ func unknownCallsAreRefused(t *testing.T, _ *e2e.S3, east, west user) {
 }
 
 // sendByHand makes a presigned put, with the bucket in the host's name and no checksum, and returns the answer.
-func sendByHand(u user, key, framing string, body []byte) string {
+// A body that is cut ends with the connection's sending side.
+func sendByHand(u user, key, framing string, body []byte, cut bool) string {
 	signed, err := s3.NewPresignClient(u.Client, s3.WithPresignClientFromClientOptions(func(o *s3.Options) {
 		o.UsePathStyle, o.BaseEndpoint, o.RequestChecksumCalculation = false, new("http://localhost"), aws.RequestChecksumCalculationWhenRequired
 	})).PresignPutObject(u.t.Context(), &s3.PutObjectInput{Bucket: bucket, Key: &key})
@@ -181,7 +182,9 @@ func sendByHand(u user, key, framing string, body []byte) string {
 	defer conn.Close()
 	_, err = fmt.Fprintf(conn, "PUT %s HTTP/1.1\r\nHost: %s\r\nConnection: close\r\n%s\r\n\r\n%s", target.RequestURI(), target.Host, framing, body)
 	require.NoError(u.t, err)
-	require.NoError(u.t, conn.(*net.TCPConn).CloseWrite())
+	if cut {
+		require.NoError(u.t, conn.(*net.TCPConn).CloseWrite())
+	}
 	answer, err := io.ReadAll(conn)
 	require.NoError(u.t, err)
 	return string(answer)

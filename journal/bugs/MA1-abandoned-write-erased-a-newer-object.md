@@ -12,4 +12,6 @@ Fixed in 0.9.0. Its second half needs format level 5.
 
 **Tests.** `TestMA1_*` in `internal/node/tests/objects` and `e2e/s3`.
 
-**Cost.** One system call and one goroutine for each write, and about 9 bytes in a manifest. Only a write that is over 5 s late, or comes from a clock that is so far off, costs a lookup of its key.
+Two steps of `TestEndpoints` closed their sending side after a whole request, and expected 200. An endpoint cannot tell that from a hang-up, so they now close it only after a body that is cut.
+
+**Cost.** A client that closes its sending side before the answer gets 503. One system call and one goroutine for each write, and about 9 bytes in a manifest. Only a write that is over 5 s late, or comes from a clock that is so far off, costs a lookup of its key.

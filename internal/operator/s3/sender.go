@@ -43,6 +43,8 @@ type sender struct {
 	lag   time.Duration
 	// sending is how many nanoseconds the client has been seen to spend on the body.
 	sending atomic.Int64
+	// changing is set once the request has come to its first change.
+	changing atomic.Bool
 }
 
 // newSender dates a presigned request by its arrival, since its signature may be days old.
@@ -64,18 +66,25 @@ func (r *request) newSender() *sender {
 	return s
 }
 
-func (s *sender) Waits() bool { return !hasHungUp(s.conn) }
+func (s *sender) Waits() bool {
+	s.changing.Store(true)
+	return !hasHungUp(s.conn)
+}
 
 func (s *sender) Sent() time.Time { return s.began.Add(time.Duration(s.sending.Load())) }
 
 func (s *sender) NoteOvertaken() { s.refusals.Add(s.asked, s.lag) }
 
-// whileWaiting returns a context that ends soon after the client hangs up. So no write waits out a cut with nobody to tell.
+// whileWaiting returns a context that ends soon after the client hangs up during a change, so that none waits out a cut
+// with nobody to tell. Until then the request goes on, since a body that breaks off has an answer of its own.
 func (s *sender) whileWaiting(parent context.Context) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(parent)
 	go func() {
 		defer cancel()
-		for pace.Sleep(ctx, hangUpPoll) && s.Waits() {
+		for pace.Sleep(ctx, hangUpPoll) {
+			if s.changing.Load() && hasHungUp(s.conn) {
+				return
+			}
 		}
 	}()
 	return ctx, cancel
