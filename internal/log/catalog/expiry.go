@@ -32,12 +32,21 @@ func (m *machine) unschedule(b *Backup) {
 	}
 }
 
+// isScheduled reports whether a row's backup is there to expire. Releases up to 0.8.0 could leave a row behind.
+// No command reads these rows, so replicas may differ in that.
+func isScheduled(r rsm.Reader, row []byte) bool {
+	b := GetBackup(r, idAtEnd(row))
+	return b != nil && b.ownRetention() && len(b.Holds) == 0
+}
+
 // NextDue returns the run time left until some backup of this home may expire, and
 // whether any ever will. It is not positive once a countdown may have run out.
 func NextDue(r rsm.Reader) (time.Duration, bool) {
 	now := Now(r)
 	for k := range rsm.ScanPrefix(r, dueTable.key()) {
-		return time.Duration(int64(numberIn(k[prefixSize:])) - now.RunTime), true
+		if left := int64(numberIn(k[prefixSize:])) - now.RunTime; left > 0 || isScheduled(r, k) {
+			return time.Duration(left), true
+		}
 	}
 	return 0, false
 }
@@ -55,7 +64,9 @@ func Due(r rsm.Reader, passed int64) (due []vault.BackupID, next time.Duration) 
 			next = time.Duration(min(next.Milliseconds(), left+1)) * time.Millisecond
 			continue
 		}
-		due = append(due, idAtEnd(k))
+		if isScheduled(r, k) {
+			due = append(due, idAtEnd(k))
+		}
 	}
 	return due, next
 }

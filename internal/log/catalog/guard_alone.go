@@ -15,6 +15,9 @@ func (m *machine) takeInLoneHolds(id vault.BackupID, mine *Backup, removal *Inte
 	if b == nil || b.Gone != nil || !theirs.removed() {
 		return mine
 	}
+	if mine != nil { // it is about to be removed, and a backup with holds counts as unscheduled
+		m.unschedule(mine)
+	}
 	for _, raw := range values(m, append(loneHoldTable.key(), inForce).id(id)) {
 		h := decode[LoneHold](raw)
 		// No tombstone names a hold from below level 3 that was released from a parked backup.
@@ -31,6 +34,7 @@ func (m *machine) takeInLoneHolds(id vault.BackupID, mine *Backup, removal *Inte
 	m.add(id, b, b.EncodedRefs(m))
 	m.dropParked(id, nil)
 	filed := storedBackup(m, id)
+	m.unschedule(filed)
 	filed.Holds = b.Holds
 	return filed
 }

@@ -115,6 +115,19 @@ func TestLocksCountCalendarYears(t *testing.T) {
 	require.Equal(t, int64((7*365+2)*24*time.Hour), lock.Length)
 }
 
+func TestNR1_ARowThatHasOutlivedItsBackupIsNeverDue(t *testing.T) {
+	w := newWorld(t)
+	id := w.backup(east, &Upload{Source: "db", Keep: span(time.Hour)}, refsOf(1))
+	row := GetBackup(w.at(east), id).dueKey()
+	require.Zero(t, w.erase(id))
+	w.state[east].Set(row, number(0))
+	w.pass(2 * time.Hour)
+	due, _ := Due(w.at(east), w.date)
+	require.Empty(t, due)
+	_, some := NextDue(w.at(east))
+	require.False(t, some)
+}
+
 func TestR13_ExpiryWaitsForRetentionLockAndEveryHold(t *testing.T) {
 	w := newWorld(t)
 	id := w.backup(east, &Upload{Source: "db", Keep: span(time.Hour), Lock: span(2 * time.Hour)}, refsOf(1))

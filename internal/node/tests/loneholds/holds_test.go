@@ -84,6 +84,33 @@ func TestR26_AReleasedHoldDoesNotReturnWithOldDisks(t *testing.T) {
 	})
 }
 
+func TestNR1_OldDisksWithALoneHoldOutliveTheKeepOfAnErasedBackup(t *testing.T) {
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
+		east := c.Client("east")
+		saved, err := east.Backup(c.Ctx, nodetest.Text("dump"), client.BackupOptions{Source: "db", Keep: client.Span{Duration: 10 * time.Minute}})
+		require.NoError(t, err)
+		c.StopSite(nodetest.West)
+		_, err = east.Hold(c.Ctx, saved.ID, "court", "a case")
+		require.ErrorIs(t, err, client.OneSite)
+		c.StopSite(nodetest.East)
+		var images []*disktest.Disk
+		for _, m := range c.At(nodetest.East) {
+			images = append(images, m.Disk.CrashClone(vfs.CrashCloneCfg{}))
+		}
+		c.Boot(c.Machines)
+		c.Healthy()
+		_, err = east.Release(c.Ctx, saved.ID, "court", "closed")
+		require.NoError(t, err)
+		require.NoError(t, c.Erase(saved.ID))
+		c.PutBack(c.At(nodetest.East), images)
+		c.BootAndSettle(c.At(nodetest.East))
+		time.Sleep(12*time.Minute + time.Duration(c.Secrets.Map.Settings.MaxSkew))
+		c.Healthy()
+		_, err = east.Backup(c.Ctx, nodetest.Text("dump"), client.BackupOptions{Source: "db"})
+		require.NoError(t, err)
+	})
+}
+
 func TestR26_AHoldTellsOfARemovalThatWasUnderWay(t *testing.T) {
 	for _, decided := range []bool{false, true} {
 		t.Run(fmt.Sprint("decided ", decided), func(t *testing.T) {
