@@ -306,6 +306,22 @@ func TestAFileInAReadOnlyOverlayIsReadEachTime(t *testing.T) {
 	}
 }
 
+func TestNC3_AWritableOverlayIsReadAgainOnceItIsMountedAgain(t *testing.T) {
+	if !mayMount(t) {
+		return
+	}
+	g, layer, merged := newGateway(t, 1024), stampedFolder(t, map[string]string{"conf": "one"}), t.TempDir()
+	options := "userxattr,lowerdir=" + layer + ",upperdir=" + t.TempDir() + ",workdir=" + t.TempDir()
+	for range 4 {
+		if unix.Mount("overlay", merged, "overlay", 0, options) != nil {
+			t.Skip("this user cannot mount an overlay")
+		}
+		opened := g.opened(merged, false)
+		require.NoError(t, unix.Unmount(merged, unix.MNT_DETACH))
+		require.NotEmpty(t, opened, "the layer's path may have led to another image")
+	}
+}
+
 func TestR17_AMissingMountOfOneFileIsNamed(t *testing.T) {
 	if !mayMount(t) {
 		return

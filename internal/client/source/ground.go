@@ -178,11 +178,11 @@ func (d *Disk) openGround(n *Node, f *footing) (on handle, opened bool) {
 func (d *Disk) groundOf(h handle, n *Node, realPath string) (v volume, identity uint32) {
 	v = d.volumeOf(n.Device, h)
 	text, mount := h.volumeName(), n.mount // a cloned disk has its original's name, but another mount
-	if m := d.machineMounts[d.machineMounts.holding(realPath)]; m != nil && v.mapping == overlaid {
-		if !strings.Contains(m.VFSOptions, "upperdir=") { // it has no name of its own, and its layers' paths may lead elsewhere by now
+	if m := d.machineMounts[d.machineMounts.holding(realPath)]; v.mapping == overlaid {
+		if v.mounting == 0 || m == nil || !strings.Contains(m.VFSOptions, "upperdir=") {
 			return v, 0
 		}
-		text, mount = append(text, m.VFSOptions...), 0
+		text, mount = binary.BigEndian.AppendUint64(text, v.mounting), 0
 	} else if m != nil {
 		mount = cmp.Or(mount, mountIdentity(m))
 	}

@@ -16,6 +16,9 @@ type volume struct {
 	local      bool // every writer is a process of this machine
 	mapping    mapping
 	settable   bool // a program can set a change time, or keep its writes from moving it
+	// mounting is an overlay's mount ID, if the kernel has IDs that it never uses again. Nothing else tells that
+	// its layers are the same, since their paths may lead elsewhere than when it was mounted.
+	mounting uint64
 }
 
 // isShare reports whether it is known to be kept by other machines.
