@@ -40,8 +40,10 @@ func (b *backoff) wait() {
 // backOff makes a database with these options pause after each failure, until life ends.
 func backOff(life context.Context, options *pebble.Options) {
 	flushes, compactions := &backoff{life: life}, &backoff{life: life}
-	options.EventListener.FlushEnd = func(info pebble.FlushInfo) { flushes.note(info.Err) }
-	options.EventListener.CompactionEnd = func(info pebble.CompactionInfo) { compactions.note(info.Err) }
+	options.AddEventListener(pebble.EventListener{
+		FlushEnd:      func(info pebble.FlushInfo) { flushes.note(info.Err) },
+		CompactionEnd: func(info pebble.CompactionInfo) { compactions.note(info.Err) },
+	})
 	options.FS = pausingFS{options.FS, flushes}
 	options.Experimental.CompactionScheduler = pausingScheduler{options.Experimental.CompactionScheduler, compactions}
 }
