@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/base64"
 	"encoding/binary"
+	"encoding/json"
 	"fmt"
 	"hash/crc32"
 	"io"
@@ -75,8 +76,15 @@ func (s SecretFiles) Is(content io.Reader) bool {
 		return true
 	}
 	text, _ := ReadText(bytes.NewReader(raw))
-	isJSON := strings.HasPrefix(strings.TrimSpace(text), "{")
-	return (isJSON || len(text) <= maxPastedBytes) && s.hasSecret(text) || s.tokenBytes(text) > len(text)/2
+	return (len(text) <= maxPastedBytes || mayBeConfig(text)) && s.hasSecret(text) || s.tokenBytes(text) > len(text)/2
+}
+
+// mayBeConfig tells a large cluster's config, even one that an edit has broken, from a JSON document that holds one.
+func mayBeConfig(text string) bool {
+	var top struct {
+		Kind any `json:"lockvault"`
+	}
+	return strings.HasPrefix(strings.TrimSpace(text), "{") && (json.NewDecoder(strings.NewReader(text)).Decode(&top) != nil || top.Kind != nil)
 }
 
 // hasSecret looks for the dedup secret, which each config has, and for the master secret that yields it.

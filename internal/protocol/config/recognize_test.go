@@ -44,3 +44,15 @@ func TestTheClustersSecretsAreKnownByContent(t *testing.T) {
 		require.False(t, known(text), text)
 	}
 }
+
+func TestNC5_ALargeJSONDocumentThatHoldsAConfigIsNoConfig(t *testing.T) {
+	client, _, own := secretTexts(t)
+	rows := `"rows": [` + strings.Repeat("1234567, ", maxPastedBytes/8) + "0], "
+	for text, isConfig := range map[string]bool{
+		`{"client_secret": "", ` + rows + `"config": ` + own[0] + "}": false,
+		"{" + rows + own[0][1:]:       true,
+		"{" + rows + "," + own[0][1:]: true,
+	} {
+		require.Equal(t, isConfig, SecretFiles{client}.Is(strings.NewReader(text)), text[len(text)-100:])
+	}
+}
