@@ -3,11 +3,9 @@ package backup
 import (
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
 
@@ -17,31 +15,10 @@ import (
 	"github.com/lockvault/lockvault/internal/client/source"
 	"github.com/lockvault/lockvault/internal/formats/tree"
 	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/tools/needtest"
 )
 
-// mayMount reports whether this process has a mount namespace of its own. If not, it has run the test in one that has.
-func mayMount(t *testing.T) bool {
-	const inside = "LOCKVAULT_TEST_MAY_MOUNT"
-	if os.Getenv(inside) != "" {
-		return true
-	}
-	again := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run", "^"+t.Name()+"$")
-	var output strings.Builder
-	again.Env, again.Stdout, again.Stderr = append(os.Environ(), inside+"=1"), &output, &output
-	again.SysProcAttr = &syscall.SysProcAttr{
-		Cloneflags: unix.CLONE_NEWUSER, Unshareflags: unix.CLONE_NEWNS,
-		UidMappings: []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}}, GidMappings: []syscall.SysProcIDMap{{HostID: os.Getgid(), Size: 1}},
-	}
-	if err := again.Start(); err != nil {
-		t.Skipf("this user cannot have a mount namespace: %v", err)
-	}
-	err := again.Wait()
-	require.NoError(t, err, output.String())
-	if t.Log(output.String()); strings.Contains(output.String(), "--- SKIP: "+t.Name()+" ") {
-		t.SkipNow()
-	}
-	return false
-}
+var mayMount = needtest.MayMount
 
 func mount(t *testing.T, from, at, kind string, flags uintptr, options string) (unmount func()) {
 	require.NoError(t, os.MkdirAll(at, 0o755))

@@ -2,8 +2,13 @@ package needtest
 
 import (
 	"os"
+	"os/exec"
 	"runtime"
+	"strings"
+	"syscall"
+	"testing"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 )
 
@@ -25,4 +30,28 @@ func OwnMounts() {
 	}
 	_ = unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, "") // it fails in a chroot, where mounts may then be shared as before
 	panic(unix.Exec(program, os.Args, append(os.Environ(), inside+"=1")))
+}
+
+// MayMount reports whether this process has a mount namespace of its own. If not, it has run the test in one that has.
+func MayMount(t *testing.T) bool {
+	const inside = "LOCKVAULT_TEST_MAY_MOUNT"
+	if os.Getenv(inside) != "" {
+		return true
+	}
+	again := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run", "^"+t.Name()+"$")
+	var output strings.Builder
+	again.Env, again.Stdout, again.Stderr = append(os.Environ(), inside+"=1"), &output, &output
+	again.SysProcAttr = &syscall.SysProcAttr{
+		Cloneflags: unix.CLONE_NEWUSER, Unshareflags: unix.CLONE_NEWNS,
+		UidMappings: []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}}, GidMappings: []syscall.SysProcIDMap{{HostID: os.Getgid(), Size: 1}},
+	}
+	if err := again.Start(); err != nil {
+		t.Skipf("this user cannot have a mount namespace: %v", err)
+	}
+	err := again.Wait()
+	require.NoError(t, err, output.String())
+	if t.Log(output.String()); strings.Contains(output.String(), "--- SKIP: "+t.Name()+" ") {
+		t.SkipNow()
+	}
+	return false
 }
