@@ -3536,9 +3536,11 @@ func (*GoAlone) Descriptor() ([]byte, []int) {
 
 // Expect opens an upload for a parked backup, and makes all of its refs roots. Its result is the Upload.
 type Expect struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Source        string                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
-	Refs          *Parts                 `protobuf:"bytes,2,opt,name=refs,proto3" json:"refs,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Source string                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	Refs   *Parts                 `protobuf:"bytes,2,opt,name=refs,proto3" json:"refs,omitempty"`
+	// Level 5: the parked backup may get any order up to this one, so the cell's next commits take higher ones.
+	HighestOrder  uint64 `protobuf:"varint,10100,opt,name=highest_order,json=highestOrder,proto3" json:"highest_order,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3585,6 +3587,13 @@ func (x *Expect) GetRefs() *Parts {
 		return x.Refs
 	}
 	return nil
+}
+
+func (x *Expect) GetHighestOrder() uint64 {
+	if x != nil {
+		return x.HighestOrder
+	}
+	return 0
 }
 
 // Unpark is the intent to commit a parked backup, whose packs and key the twin has.
@@ -3667,9 +3676,11 @@ func (x *Unpark) GetClocks() *Clocks {
 
 // Clocks says how far the sites' clocks may be apart, and how far they are, in milliseconds.
 type Clocks struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	MaxSkew       int64                  `protobuf:"varint,1,opt,name=max_skew,json=maxSkew,proto3" json:"max_skew,omitempty"`
-	Apart         int64                  `protobuf:"varint,2,opt,name=apart,proto3" json:"apart,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	MaxSkew int64                  `protobuf:"varint,1,opt,name=max_skew,json=maxSkew,proto3" json:"max_skew,omitempty"`
+	Apart   int64                  `protobuf:"varint,2,opt,name=apart,proto3" json:"apart,omitempty"`
+	// Level 5: a backup that this site has logged since the parking is newer, unless every clock says otherwise.
+	ByLog         bool `protobuf:"varint,10100,opt,name=by_log,json=byLog,proto3" json:"by_log,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3716,6 +3727,13 @@ func (x *Clocks) GetApart() int64 {
 		return x.Apart
 	}
 	return 0
+}
+
+func (x *Clocks) GetByLog() bool {
+	if x != nil {
+		return x.ByLog
+	}
+	return false
 }
 
 // DropParked deletes the record of a parked backup whose ID has become a backup or a tombstone.
@@ -4022,20 +4040,22 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\x06counts\x18\x82\x01 \x01(\bR\x06counts\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\x03R\x04date\x12\x18\n" +
 	"\asources\x18\x02 \x03(\tR\asources\"\t\n" +
-	"\aGoAlone\"N\n" +
+	"\aGoAlone\"t\n" +
 	"\x06Expect\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12,\n" +
-	"\x04refs\x18\x02 \x01(\v2\x18.lockvault.catalog.PartsR\x04refs\"\xcf\x01\n" +
+	"\x04refs\x18\x02 \x01(\v2\x18.lockvault.catalog.PartsR\x04refs\x12$\n" +
+	"\rhighest_order\x18\xf4N \x01(\x04R\fhighestOrder\"\xcf\x01\n" +
 	"\x06Unpark\x12\x12\n" +
 	"\x04date\x18\x01 \x01(\x03R\x04date\x126\n" +
 	"\n" +
 	"twins_wrap\x18\x02 \x01(\v2\x17.lockvault.catalog.WrapR\ttwinsWrap\x12+\n" +
 	"\x04once\x18\x03 \x01(\v2\x17.lockvault.catalog.OnceR\x04once\x12\x18\n" +
 	"\aclashes\x18\x04 \x01(\bR\aclashes\x122\n" +
-	"\x06clocks\x18\xb4\x06 \x01(\v2\x19.lockvault.catalog.ClocksR\x06clocks\"9\n" +
+	"\x06clocks\x18\xb4\x06 \x01(\v2\x19.lockvault.catalog.ClocksR\x06clocks\"Q\n" +
 	"\x06Clocks\x12\x19\n" +
 	"\bmax_skew\x18\x01 \x01(\x03R\amaxSkew\x12\x14\n" +
-	"\x05apart\x18\x02 \x01(\x03R\x05apart\">\n" +
+	"\x05apart\x18\x02 \x01(\x03R\x05apart\x12\x16\n" +
+	"\x06by_log\x18\xf4N \x01(\bR\x05byLog\">\n" +
 	"\n" +
 	"DropParked\x120\n" +
 	"\aaborted\x18\x01 \x01(\v2\x16.lockvault.audit.EventR\aabortedB5Z3github.com/lockvault/lockvault/internal/log/catalogb\x06proto3"

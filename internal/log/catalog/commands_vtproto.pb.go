@@ -1516,6 +1516,7 @@ func (m *Expect) CloneVT() *Expect {
 	r := new(Expect)
 	r.Source = m.Source
 	r.Refs = m.Refs.CloneVT()
+	r.HighestOrder = m.HighestOrder
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1555,6 +1556,7 @@ func (m *Clocks) CloneVT() *Clocks {
 	r := new(Clocks)
 	r.MaxSkew = m.MaxSkew
 	r.Apart = m.Apart
+	r.ByLog = m.ByLog
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -5493,6 +5495,15 @@ func (m *Expect) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HighestOrder != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HighestOrder))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xf7
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Refs != nil {
 		size, err := m.Refs.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5622,6 +5633,20 @@ func (m *Clocks) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ByLog {
+		i--
+		if m.ByLog {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xf7
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Apart != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Apart))
@@ -7347,6 +7372,9 @@ func (m *Expect) SizeVT() (n int) {
 		l = m.Refs.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.HighestOrder != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.HighestOrder))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7390,6 +7418,9 @@ func (m *Clocks) SizeVT() (n int) {
 	}
 	if m.Apart != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Apart))
+	}
+	if m.ByLog {
+		n += 4
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15185,6 +15216,25 @@ func (m *Expect) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HighestOrder", wireType)
+			}
+			m.HighestOrder = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HighestOrder |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15472,6 +15522,26 @@ func (m *Clocks) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ByLog", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ByLog = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23339,6 +23409,25 @@ func (m *Expect) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HighestOrder", wireType)
+			}
+			m.HighestOrder = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HighestOrder |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23626,6 +23715,26 @@ func (m *Clocks) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 10100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ByLog", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ByLog = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

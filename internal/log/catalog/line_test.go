@@ -44,7 +44,7 @@ func (w *world) drawStep(random *rand.Rand, placed bool) {
 		w.do(east, command)
 	case draw == 8 && len(parked) > 0:
 		b := parked[0]
-		w.do(west, ToExpect(b, b.EncodedRefs(w.at(east)))...)
+		w.do(west, ToExpect(b, b.EncodedRefs(w.at(east)), vault.LineLevel)...)
 		w.do(east, ToUnpark(b.ID(), &Unpark{Date: w.date, TwinsWrap: new(Wrap), Clocks: new(Clocks)}))
 		w.carry(b.ID())
 		w.do(east, ToDropParked(b.ID(), nil))

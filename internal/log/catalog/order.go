@@ -14,7 +14,8 @@ import (
 // order holds only among those of its own site, and it gets its lasting one when it is committed:
 //
 //   - It goes after all that its site had when it was parked, and before all that its site has made since.
-//   - Dates order it among the other site's, and among its own site's that old disks had forgotten.
+//   - From level 5 on, it goes before those that both sites have logged since: see order_by_log.go.
+//   - Dates order it among the rest of the other site's, and among its own site's that old disks had forgotten.
 //     Both sites may be committing at once, so both turn dates into orders alike.
 //   - Its Placing says how wrong those dates may be, and policies keep what either order would.
 
@@ -145,7 +146,12 @@ func (m *machine) place(b *Backup, today int64, clocks *Clocks) {
 	if wanted > orderAt(p.Date)+aheadSpan || wanted < orderAt(p.Date) {
 		wanted = orderAfter(b.Parking.CellOrder, p.Date)
 	}
-	before, after := m.neighbours(b, wanted, func(other *Backup) bool { return b.cameAfter(other, p.Date, clocks.Apart) })
+	if clocks.ByLog {
+		wanted = m.belowLaterCommits(b.Parking.CellOrder, wanted, p.Date)
+	}
+	before, after := m.neighbours(b, wanted, func(other *Backup) bool {
+		return b.cameAfter(other, p.Date, clocks.Apart) && (!clocks.ByLog || !b.wasLoggedBefore(other))
+	})
 	// If it is dated before a backup that it followed, one of the two had wrong clocks.
 	p.Leeway = min(p.Leeway+max(before.GetCreated()-b.Created, 0), mostLeeway)
 	if after != nil && wanted >= after.Order {

@@ -14,12 +14,16 @@ const expectNonce = 1<<64 - 2
 
 // ToExpect returns the commands that the twin must log, in order, before it takes a parked backup's packs and key.
 // The last one's result is the twin's Upload. It fails as NotFound only if the twin has logged the upload's abort.
-func ToExpect(b *Backup, parts [][]byte) []*Command {
+func ToExpect(b *Backup, parts [][]byte, level vault.Level) []*Command {
 	ahead, refs := Staged(b.ID(), expectNonce, parts)
 	if len(ahead) > 0 { // parts need an open upload. The batch hides a refusal, which the last command repeats
 		ahead = slices.Insert(ahead, 0, BatchOf([]*Command{ToJoin(&Upload{Id: b.Id, Source: b.Source})}))
 	}
-	return append(ahead, &Command{Id: b.Id, Op: &Command_Expect{Expect: &Expect{Source: b.Source, Refs: refs}}})
+	expect := &Expect{Source: b.Source, Refs: refs}
+	if level >= vault.ProofLevel {
+		expect.HighestOrder = b.highestOrder()
+	}
+	return append(ahead, &Command{Id: b.Id, Op: &Command_Expect{Expect: expect}})
 }
 
 // expect logs the refs as a last checkpoint. Those that are then claimed under its epoch stay for as long as the upload
@@ -39,7 +43,7 @@ func (m *machine) expect(id vault.BackupID, c *Expect) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	u.Expected = true
+	u.Expected, m.meta.order = true, max(m.meta.order, c.GetHighestOrder())
 	m.addCheckpoint(u, parts)
 	return m.putUpload(u), nil
 }

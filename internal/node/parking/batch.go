@@ -47,7 +47,7 @@ func (s *Service) nextBatch(queue []vault.BackupID) (b *batch, rest []vault.Back
 		}
 		if !catalog.Ended(state, m.ID()) {
 			parts := m.EncodedRefs(state)
-			m.expect = catalog.ToExpect(m.Backup, parts)
+			m.expect = catalog.ToExpect(m.Backup, parts, s.Peers.Map().Level())
 			m.refs, m.err = catalog.Union(parts)
 			m.unpark.TwinsWrap = s.lastWrap(m.ID(), b.fence)
 			for _, part := range parts {
@@ -203,6 +203,7 @@ func (b *batch) logCommits(ctx context.Context) error {
 		b.Log.View(func(r rsm.Reader) { m.unpark.Date = dates.For(r, m.Backup) })
 		if current := b.Peers.Map(); current.Level() >= vault.GuardLevel {
 			m.unpark.Clocks = &catalog.Clocks{MaxSkew: time.Duration(current.Settings.MaxSkew).Milliseconds(), Apart: dates.Apart}
+			m.unpark.Clocks.ByLog = current.Level() >= vault.ProofLevel
 		}
 		commands = append(commands, catalog.ToUnpark(m.ID(), &m.unpark))
 	}
