@@ -1,6 +1,7 @@
 package compare
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -66,6 +67,9 @@ func (s *Service) compare(ctx context.Context, n Newcomer) (c catalog.Comparison
 		c, others, err = s.compareFirst(ctx, n)
 	} else if c.Last != nil && refusalIn(err) == nil {
 		s.countSinceAddition(ctx, n, scope, &c)
+	}
+	if len(n.Deserted) > 0 && refusalIn(err) == nil {
+		err = cmp.Or(s.checkDesertedElsewhere(ctx, n, last, others), err)
 	}
 	c.Series = n.Line.Series
 	switch {

@@ -5,6 +5,8 @@ import (
 	"context"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
@@ -36,7 +38,8 @@ func (s *Service) sourceMounts(ctx context.Context, source string) *api.Manifest
 }
 
 // lineMounts returns the mounts of the last backup of the same line or, for its first, of the newest line that overlaps.
-// It returns nil if those are the parent's. That may be another backup, or may not be known to have them.
+// It adds those that only other lines know. It returns nil if those are the parent's.
+// That may be another backup, or may not be known to have them.
 //
 // It fails while they are only out of reach, unless the backup is to be parked: it then names the backup that has them,
 // and each later one does so until that can be opened. A key that is lost must not stop the source's backups.
@@ -48,7 +51,10 @@ func (s *Service) lineMounts(ctx context.Context, request *api.BeginRequest, rep
 			mounts, _, err = s.mountsIn(ctx, scope, request, reply)
 		}
 	}
-	return mounts, err
+	if err != nil {
+		return nil, err
+	}
+	return s.withOthersMounts(ctx, request, reply, line, mounts)
 }
 
 // mountsIn also reports whether the scope has any backup.
@@ -84,11 +90,7 @@ func (s *Service) mountsIn(
 func (s *Service) mountsOf(ctx context.Context, request *api.BeginRequest, b *catalog.Backup) (*api.Coverage, error) {
 	switch manifest, err := s.manifestForMounts(ctx, b); {
 	case err == nil:
-		c := manifest.Coverage
-		return &api.Coverage{
-			Mounts: c.GetMounts(), MoreMounts: c.GetMoreMounts(), MountSums: c.GetMountSums(),
-			SnapshotMount: c.GetSnapshotMount(), MountsOf: c.GetMountsOf(),
-		}, nil
+		return mountsOnly(manifest.Coverage), nil
 	case !b.HasMounts || b.Damaged || vault.KindOf(err) == vault.Damaged:
 		return nil, nil
 	case request.Park && s.Twin.TwinAway(ctx):
@@ -108,14 +110,35 @@ func (s *Service) addAwaitedMounts(ctx context.Context, request *api.BeginReques
 		return nil
 	}
 	more, err := s.mountsOf(ctx, request, awaited)
-	for _, m := range more.GetMounts() {
-		if !slices.ContainsFunc(to.Mounts, func(known *api.Mount) bool { return bytes.Equal(known.Point, m.Point) }) {
-			to.Mounts = append(to.Mounts, m)
+	addMounts(to, more)
+	to.MountsOf = more.GetMountsOf()
+	return err
+}
+
+// mountsOnly returns what a record, which may be nil, says of mounts. Adding to the result leaves the record as it is.
+func mountsOnly(c *api.Coverage) *api.Coverage {
+	return &api.Coverage{
+		Mounts: slices.Clip(c.GetMounts()), MoreMounts: slices.Clip(c.GetMoreMounts()), MountSums: slices.Clip(c.GetMountSums()),
+		SnapshotMount: c.GetSnapshotMount(), MountsOf: c.GetMountsOf(),
+	}
+}
+
+// addMounts reports whether a record, which may be nil, had any mount that another lacked.
+func addMounts(to, more *api.Coverage) (added bool) {
+	before := to.SizeVT()
+	to.Mounts = appendNew(to.Mounts, more.GetMounts(), func(a, b *api.Mount) bool { return bytes.Equal(a.Point, b.Point) })
+	to.MoreMounts = appendNew(to.MoreMounts, more.GetMoreMounts(), func(a, b uint64) bool { return a == b })
+	to.MountSums = appendNew(to.MountSums, more.GetMountSums(), func(a, b *api.MountSums) bool { return proto.Equal(a, b) })
+	return to.SizeVT() > before
+}
+
+func appendNew[T any](known, more []T, same func(a, b T) bool) []T {
+	for _, item := range more {
+		if !slices.ContainsFunc(known, func(other T) bool { return same(other, item) }) {
+			known = append(known, item)
 		}
 	}
-	to.MountSums = append(to.MountSums, more.GetMountSums()...)
-	to.MoreMounts, to.MountsOf = append(to.MoreMounts, more.GetMoreMounts()...), more.GetMountsOf()
-	return err
+	return known
 }
 
 // manifestForMounts troubles the other site only for a backup that is known to have mounts.

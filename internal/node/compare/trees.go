@@ -137,7 +137,14 @@ func (s *Service) findLosses(ctx context.Context, p pairing, unread unreadPaths,
 	}
 	replaced := slices.Clone(earlier[:min(len(earlier), 1)])
 	if len(unread) > 0 {
-		for _, record := range s.displaced(p) {
+		own := p.last
+		if p.donor != nil {
+			own = nil
+		}
+		for _, record := range s.displaced(p.Source, p.Line, own, p.stored) {
+			if record.ID() == p.last.ID() {
+				continue
+			}
 			b, err := s.openWhole(ctx, record)
 			if err != nil {
 				c.Suspect = true
@@ -152,19 +159,6 @@ func (s *Service) findLosses(ctx context.Context, p pairing, unread unreadPaths,
 	c.Vague = p.isVague(c.Gaps)
 	c.Gaps, err = s.withBlindGap(ctx, p, unread, c.Gaps, replaced)
 	return err
-}
-
-// displaced returns the last backups of the series' other lines that leave out more than the new one, and have run since its line did.
-func (s *Service) displaced(p pairing) []*catalog.Backup {
-	state, release := s.Log.Snapshot()
-	defer release()
-	if p.donor == nil && catalog.LastBefore(state, s.scopeOf(p.Source, p.Line).AnyFilters(), p.stored).GetOrder() == p.last.Order {
-		return nil
-	}
-	return slices.DeleteFunc(catalog.RecentLines(state, p.Source, p.stored, mostRelatives), func(b *catalog.Backup) bool {
-		isSeen := b.ID() == p.last.ID() || p.donor == nil && b.Order < p.last.Order
-		return isSeen || b.Damaged || !b.Line().SameSeries(p.Line) || !b.LeavesOutAll(p.Line.Filters)
-	})
 }
 
 // count fills in how much is new. The earlier backups begin with the last.
