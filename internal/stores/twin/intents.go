@@ -52,6 +52,11 @@ func (s *Service) Drive(ctx context.Context, id vault.BackupID, in *catalog.Inte
 			if refusal, err = s.checkCopy(ctx, progress.Backup, in); err != nil {
 				return nil, err
 			}
+			if refusal == nil && in.Action == catalog.Action_EXPIRE && in.Age == nil { // by its own retention
+				if err := s.markBaselines(ctx, progress.Backup); err != nil {
+					return nil, err
+				}
+			}
 		}
 		switch {
 		case in.Lock != nil && progress.Backup.GetLock().GetUntil() >= in.Lock.Until:

@@ -90,6 +90,9 @@ func (s *Service) twinServes(ctx context.Context) bool {
 }
 
 func (s *Service) serveLockOwed(ctx context.Context, _ *vault.Identity, request *api.ListRequest) (*api.Empty, error) {
+	if shrunk, none := vault.ParseBackupID(request.IdPrefix); none == nil {
+		return new(api.Empty), s.markBaselinesForTwin(ctx, shrunk)
+	}
 	return askLeader(ctx, s, lockOwedAsLeaderCall, request)
 }
 

@@ -30,6 +30,11 @@ func (r request) prepareErasure(ctx context.Context, in *catalog.Intent, b *cata
 			return false, err
 		}
 	}
+	if leavesNoCopy(in) {
+		if err := r.markBaselines(ctx, b); err != nil {
+			return false, r.refuseOnceImpatient(ctx, in, err)
+		}
+	}
 	planner, err := m.Policies.Planner()
 	if err != nil || !planner.Locks(b.Source) {
 		return err == nil, err
