@@ -79,6 +79,7 @@ the design moves on, so it may describe code that has gone. The last column says
 | [Holds and revocations at one site](one-site-holds.md) | A lone hold is a row that each removal is judged by, until an ordinary hold takes its place. | |
 | [Redaction](redaction.md) | The servers swap the copy for the original in one change, and close cases. | |
 | [When two changes of policy clash](policy-clash.md) | A change is compared by the name of the last edit, since restarts also raise the revision. | |
+| [Expiry by witness](expiry-by-witness.md) | A backup stays unless a later one is shown to replace it. Pairs that no record covers are compared as the expiry falls due. | |
 | [Retention policies](retention-policies.md) | A period keeps its first complete backup, and not its last. | |
 | [Audit events](audit-events.md) | The twin keeps each change's event with its verdict. | |
 | [Archives](archives.md) | Sealed chunks are copied in the order of their refs, under ordinary holds. An imported ID recalls its origin, and policies plan with and without the imports. | |

@@ -70,7 +70,7 @@ If another job has already saved those contents without an alarm, the backup is 
 
 ### Files that were missing for a while
 
-Files that a backup [could not read](../docs/retention.md#backups-that-leave-files-out) are compared, once they are back, with the last backup that had them. So are files that were deleted and come back under the same names, or with one more extension, if a tenth of the job went missing in its last 30 days and 256 backups. The last four such losses are looked at.
+Files that a backup [could not read](../docs/retention.md#what-replaces-a-backup) are compared, once they are back, with the last backup that had them. So are files that were deleted and come back under the same names, or with one more extension, if a tenth of the job went missing in its last 30 days and 256 backups. The last four such losses are looked at.
 
 Ordinary change adds up meanwhile. Files that return after ten backups may differ by eleven times what is usual, up to two thirds, without an alarm. After two alarms for files that came back, that counts as usual for the job until 60 days pass without a return.
 

@@ -36,7 +36,7 @@ A removal names the revision that its driver knows, so a new or rolled-back cell
 
 ## The exact rules
 
-[The manual](../docs/retention.md) has what a user acts on. These are the fine cases, as of 0.8.0.
+[The manual](../docs/retention.md) has what a user acts on. These are the fine cases, as of 0.8.0. Since 0.9.0 an expiry also needs [a witness](expiry-by-witness.md).
 
 ### What is kept
 
@@ -109,7 +109,7 @@ A backup that has yet to be compared, or whose alarm was withdrawn, keeps the on
 A backup is marked as shrunk if it is under half the size of its job's last backup of full size, parked or not. A dump that was cut off and a stray `CACHEDIR.TAG` both look like that.
 The backup exits 0, and the mark shows in its result, in `list` and in the report. Once the full-sized backup is over 30 days old, by date and by countdown, the smaller size is the normal one.
 
-Until then policies keep that backup, the last complete one of full size, and the first shrunk one. If the shrunk one is erased, or its own `--keep` ends, the others lose this protection. If a shrunk backup is under half the size of the shrunk one before it, both stay for 30 days.
+Until then policies keep that backup, the last complete one of full size, and the first shrunk one. If a shrunk backup is under half the size of the shrunk one before it, both stay for 30 days.
 
 A redaction neither adds nor removes the mark. `--keep` and `erase` ignore it.
 

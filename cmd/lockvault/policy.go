@@ -175,6 +175,11 @@ func (a *app) noteUnthinned(u *client.Unthinned) {
 			"To have such backups thinned, use one name, or write the time in it as in 2027-01-08T23-30-05",
 			human.Count(u.Alone, "backup"), human.Name(u.Source))
 	}
+	if u.Unwitnessed > 0 {
+		a.note("the policies keep %s of %s beyond their rules, since no later backup is known to have the same disks, named folders "+
+			"and readable files, and to be newer for certain. Erase any whose files are gone for good",
+			human.Count(u.Unwitnessed, "backup"), human.Name(u.Source))
+	}
 	if u.Unidentified > 0 {
 		a.note(`%s of %s may be of different jobs, and none expires until just after "lockvault upgrade finish", when their jobs have been read`,
 			human.Count(u.Unidentified, "backup"), human.Name(u.Source))

@@ -339,6 +339,12 @@ func (n *node) openCatalog() (err error) {
 	keeper = retention.New(retention.Config{
 		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Logger: n.logger, Catalog: n.twin, ConfirmMap: n.settings.ConfirmForRemoval, UpdateMap: n.settings.Update,
 		Guard: n.guard,
+		Witnesses: func(ctx context.Context, b *catalog.Backup, candidates []*catalog.Backup) ([]*catalog.Backup, error) {
+			if g := n.gateway.Load(); g != nil {
+				return g.Committer.Comparer.Witnesses(ctx, b, candidates)
+			}
+			return nil, vault.Errorf(vault.Unavailable, "the node is starting")
+		},
 	})
 	identify.Register(identify.Config{Peers: n.gated, Log: n.rebuild.Settled(), Keys: n.keys, Logger: n.logger})
 	refile.Register(refile.Config{Peers: n.gated, Log: n.rebuild.Settled(), Logger: n.logger, Clients: n.clients})

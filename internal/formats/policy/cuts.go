@@ -95,7 +95,7 @@ func lineageOf(backups []Backup) lineage {
 	l := lineage{line: make([]int, len(backups)), successor: make([]int, len(backups))}
 	numbers, standing := map[string]int{}, map[int][]int{}
 	for i, b := range backups {
-		name := fmt.Sprint(b.Series, b.Strand, slices.Sorted(slices.Values(b.Filters)))
+		name := fmt.Sprint(b.Strand, " ", b.lineName())
 		numbers[name] = cmp.Or(numbers[name], len(numbers)+1)
 		line := numbers[name]
 		if l.line[i] = line; !b.counts() {

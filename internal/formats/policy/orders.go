@@ -7,11 +7,16 @@ import (
 )
 
 // While the sites are apart, only dates say which of two backups came first, and dates may be wrong. So the rules
-// also keep what they would if either site's parked backups had each come as late as it may have.
+// also keep what they would if either site's parked backups had each come as late as it may have, or as early.
 
 // spareOtherOrders adds no lock, since a lock cannot be undone.
 func (p *Planner) spareOtherOrders(source string, backups []Backup, fates []Fate) {
-	for _, order := range [][]int{withParkedLast(backups, 0), withParkedLast(backups, 1), byDate(backups)} {
+	if !slices.ContainsFunc(backups, func(b Backup) bool { return !b.Unparked.IsZero() }) {
+		return
+	}
+	for _, order := range [][]int{
+		withParkedLast(backups, 0), withParkedLast(backups, 1), withParkedFirst(backups, 0), withParkedFirst(backups, 1), byDate(backups),
+	} {
 		if slices.IsSorted(order) {
 			continue
 		}
@@ -49,6 +54,28 @@ func (b Backup) mayFollow(other Backup) bool {
 		return b.Created.After(other.Created)
 	}
 	return !b.Created.Add(max(b.Leeway, other.Leeway)).Before(other.Created)
+}
+
+// withParkedFirst is withParkedLast for the other extreme.
+func withParkedFirst(backups []Backup, site vault.Site) (order []int) {
+	for i, b := range backups {
+		at := len(order)
+		for b.Site == site && at > 0 && !b.surelyFollows(backups[order[at-1]]) {
+			at--
+		}
+		order = slices.Insert(order, at, i)
+	}
+	return order
+}
+
+// surelyFollows reports whether b is newer than a backup that is listed before it. Only dates may have put a parked backup
+// after one that its site had not parked too. Those count if the servers' differ by more than their leeway, and the client's agree.
+func (b Backup) surelyFollows(other Backup) bool {
+	if b.Unparked.IsZero() || !other.Unparked.IsZero() && other.Site == b.Site {
+		return true
+	}
+	clientAgrees := !other.Imported.IsZero() || !b.Asked.Before(other.Asked)
+	return clientAgrees && other.Created.Add(max(b.Leeway, other.Leeway)).Before(b.Created)
 }
 
 // byDate returns the backups' places in the order of their dates, or nil unless some backup was parked and has no leeway.

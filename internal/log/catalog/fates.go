@@ -23,6 +23,9 @@ type Order struct {
 	Lock, Age *Period
 	// Spared means that a waiting change will lock it, so it must not expire, even by its own retention.
 	Spared bool
+	// Witnesses are the later backups that let it expire. If Unproven is set, they must first be compared with it.
+	Witnesses []*Backup
+	Unproven  bool
 }
 
 // Intent returns the order's next step, given an intent that has only dates and a requester.
@@ -53,7 +56,8 @@ func Orders(r rsm.Reader, planner *policy.Planner, source string) (orders []Orde
 }
 
 // Foresee is Orders for rules that will act after a wait. It has the locks that will pass from one backup to another too.
-func Foresee(r rsm.Reader, planner *policy.Planner, source string, wait time.Duration) []Order {
+// It also counts the backups that stay only for want of a witness.
+func Foresee(r rsm.Reader, planner *policy.Planner, source string, wait time.Duration) (_ []Order, unwitnessed int) {
 	backups, facts := factsOf(r, source)
 	holds, now := GetHolds(r), Now(r)
 	for i, b := range backups {
@@ -61,7 +65,13 @@ func Foresee(r rsm.Reader, planner *policy.Planner, source string, wait time.Dur
 			facts[i].Stays = policy.Forever
 		}
 	}
-	return ordersFor(backups, facts, planner.Foresee(source, facts, wait))
+	fates := planner.Foresee(source, facts, wait)
+	for _, fate := range fates {
+		if fate.Unwitnessed {
+			unwitnessed++
+		}
+	}
+	return ordersFor(backups, facts, fates), unwitnessed
 }
 
 // Unthinned is policy.Unthinned for a source's backups.
@@ -82,6 +92,7 @@ func factsOf(r rsm.Reader, source string) (backups []*Backup, facts []policy.Bac
 		}
 		fact := b.facts(r)
 		fact.Counted = b.age(r, now)
+		b.addEvidence(r, &fact)
 		if b.Unconfirmed && GetIntent(r, id).GetCopy() != nil { // it or its copy will stay, so it keeps its place in its period
 			fact.Unsound = b.Damaged || b.Original(r) != nil
 		}
@@ -94,11 +105,13 @@ func factsOf(r rsm.Reader, source string) (backups []*Backup, facts []policy.Bac
 }
 
 func ordersFor(backups []*Backup, facts []policy.Backup, fates []policy.Fate) (orders []Order) {
+	evidence := sync.OnceValue(func() policy.Evidence { return policy.EvidenceOf(facts) })
 	for i, fate := range fates {
 		b, counted := backups[i], facts[i].Counted
 		o := Order{Backup: b, Lock: b.lacks(fate.Locks, counted), Spared: b.lacks(fate.ComingLocks, counted) != nil}
 		if fate.Expire && !o.Spared {
 			o.Age = NewPeriod(b.Created, &api.Span{Nanos: int64(fate.Age)})
+			o.setWitnesses(backups, evidence().For(i))
 		}
 		if !b.Unconfirmed && (o.Lock != nil || o.Age != nil || o.Spared) {
 			orders = append(orders, o)
@@ -107,6 +120,7 @@ func ordersFor(backups []*Backup, facts []policy.Backup, fates []policy.Fate) (o
 	return orders
 }
 
+// facts leaves out what addEvidence adds. The log judges expiries of earlier releases by it, and must replay them as it did.
 func (b *Backup) facts(r rsm.Reader) policy.Backup {
 	return policy.Backup{
 		Created: time.UnixMilli(b.Created), Incomplete: b.Incomplete, Shrunk: b.ShrunkFrom != nil,

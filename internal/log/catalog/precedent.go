@@ -113,10 +113,8 @@ func (p *Precedent) Judge(b *Backup, stream, allowEmpty bool) error {
 
 func (b *Backup) hasShrunkFrom(base *Baseline) bool {
 	recent := b.Created-base.GetCreated() <= policy.ShrinkWindow.Milliseconds() || base.GetCounted() <= int64(policy.ShrinkWindow) // R13
-	return recent && underHalf(b.LogicalBytes, base.GetLogicalBytes())
+	return recent && policy.UnderHalf(b.LogicalBytes, base.GetLogicalBytes())
 }
-
-func underHalf(size, of uint64) bool { return size < (of+1)/2 }
 
 func turnedEmpty(source string, files uint64) error {
 	return vault.Errorf(vault.Failed, "source %q has no files now, and its last backup has %d: if that is right, use --allow-empty", source, files)

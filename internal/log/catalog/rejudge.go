@@ -208,7 +208,7 @@ func (b *Backup) isSuspect(r rsm.Reader, last *Backup) bool {
 	switch {
 	case b.Churn == nil || b.Suspect:
 		return true
-	case last.ShrunkFrom != nil && b.ShrunkFrom != nil && underHalf(b.LogicalBytes, last.LogicalBytes):
+	case last.ShrunkFrom != nil && b.ShrunkFrom != nil && policy.UnderHalf(b.LogicalBytes, last.LogicalBytes):
 		return true // both have the mark, so it does not tell them apart
 	case b.Tracked:
 		return isMisjudged(r, b.ID())

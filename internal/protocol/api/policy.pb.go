@@ -242,7 +242,9 @@ type Unthinned struct {
 	// Each has a name of its own, so no later backup takes its place.
 	Alone uint64 `protobuf:"varint,2,opt,name=alone,proto3" json:"alone,omitempty"`
 	// They may be of several jobs, and stay until their records have been given their jobs at level 4.
-	Unidentified  uint64 `protobuf:"varint,3,opt,name=unidentified,proto3" json:"unidentified,omitempty"`
+	Unidentified uint64 `protobuf:"varint,3,opt,name=unidentified,proto3" json:"unidentified,omitempty"`
+	// No later backup is known to have all that they have.
+	Unwitnessed   uint64 `protobuf:"varint,10100,opt,name=unwitnessed,proto3" json:"unwitnessed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -294,6 +296,13 @@ func (x *Unthinned) GetAlone() uint64 {
 func (x *Unthinned) GetUnidentified() uint64 {
 	if x != nil {
 		return x.Unidentified
+	}
+	return 0
+}
+
+func (x *Unthinned) GetUnwitnessed() uint64 {
+	if x != nil {
+		return x.Unwitnessed
 	}
 	return 0
 }
@@ -379,11 +388,12 @@ const file_internal_protocol_api_policy_proto_rawDesc = "" +
 	"\aeffects\x18\x01 \x03(\v2\x15.lockvault.api.EffectR\aeffects\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\x12\x15\n" +
 	"\x05alone\x18\xc8\x06 \x01(\bR\x05alone\x127\n" +
-	"\tunthinned\x18\xe8\a \x03(\v2\x18.lockvault.api.UnthinnedR\tunthinned\"]\n" +
+	"\tunthinned\x18\xe8\a \x03(\v2\x18.lockvault.api.UnthinnedR\tunthinned\"\x80\x01\n" +
 	"\tUnthinned\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x14\n" +
 	"\x05alone\x18\x02 \x01(\x04R\x05alone\x12\"\n" +
-	"\funidentified\x18\x03 \x01(\x04R\funidentified\"t\n" +
+	"\funidentified\x18\x03 \x01(\x04R\funidentified\x12!\n" +
+	"\vunwitnessed\x18\xf4N \x01(\x04R\vunwitnessed\"t\n" +
 	"\x06Effect\x12-\n" +
 	"\x06backup\x18\x01 \x01(\v2\x15.lockvault.api.BackupR\x06backup\x12\x18\n" +
 	"\aexpires\x18\x02 \x01(\x03R\aexpires\x12!\n" +

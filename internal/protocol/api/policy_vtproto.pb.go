@@ -118,6 +118,7 @@ func (m *Unthinned) CloneVT() *Unthinned {
 	r.Source = m.Source
 	r.Alone = m.Alone
 	r.Unidentified = m.Unidentified
+	r.Unwitnessed = m.Unwitnessed
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -417,6 +418,15 @@ func (m *Unthinned) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Unwitnessed != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Unwitnessed))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xf7
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Unidentified != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Unidentified))
 		i--
@@ -597,6 +607,9 @@ func (m *Unthinned) SizeVT() (n int) {
 	}
 	if m.Unidentified != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Unidentified))
+	}
+	if m.Unwitnessed != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.Unwitnessed))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1225,6 +1238,25 @@ func (m *Unthinned) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Unidentified |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unwitnessed", wireType)
+			}
+			m.Unwitnessed = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Unwitnessed |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1995,6 +2027,25 @@ func (m *Unthinned) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Unidentified |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unwitnessed", wireType)
+			}
+			m.Unwitnessed = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Unwitnessed |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

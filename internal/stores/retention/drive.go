@@ -23,22 +23,26 @@ func (s *Service) drive(
 	ctx context.Context, set *policy.Set, dated *catalog.Intent, orders []catalog.Order, refused func(catalog.Order, *catalog.Refusal),
 ) error {
 	do := func(ctx context.Context, o catalog.Order) error {
-		refusal, err := s.config.Catalog.Drive(ctx, o.Backup.ID(), o.Intent(dated))
+		refusal, err := s.carry(ctx, o, dated)
 		if refusal != nil {
 			refused(o, refusal)
 		}
 		return err
 	}
-	var locks, expiries []catalog.Order
+	var locks, proven, unproven []catalog.Order
 	for _, o := range orders {
-		if o.Lock != nil {
+		switch {
+		case o.Lock != nil:
 			locks = append(locks, o)
-		} else {
-			expiries = append(expiries, o)
+		case o.Unproven:
+			unproven = append(unproven, o)
+		default:
+			proven = append(proven, o)
 		}
 	}
 	failed := rsm.InParallel(ctx, site.CallTimeout, locks, do)
-	for some := range slices.Chunk(expiries, expiriesPerCheck) {
+	// The proven ones go first, since their witness may be among the others.
+	for _, some := range slices.AppendSeq(slices.Collect(slices.Chunk(proven, expiriesPerCheck)), slices.Chunk(unproven, comparedAtOnce)) {
 		if err := s.config.ConfirmMap(ctx); err != nil {
 			return err
 		}

@@ -1,6 +1,7 @@
 package retention
 
 import (
+	"context"
 	"encoding/hex"
 	"slices"
 	"strings"
@@ -48,18 +49,24 @@ func (s *Service) waits(all []*policy.Rules) func(source string) time.Duration {
 	}
 }
 
-func noteUnthinned(state rsm.Reader, source string, reply *api.PreviewReply) {
+func noteUnthinned(state rsm.Reader, source string, unwitnessed int, reply *api.PreviewReply) {
 	alone, unidentified := catalog.Unthinned(state, source)
 	if alone < leastAlone {
 		alone = 0
 	}
-	if alone+unidentified > 0 {
-		reply.Unthinned = append(reply.Unthinned, &api.Unthinned{Source: source, Alone: uint64(alone), Unidentified: uint64(unidentified)})
+	if alone+unidentified+unwitnessed > 0 {
+		reply.Unthinned = append(reply.Unthinned, &api.Unthinned{
+			Source: source, Alone: uint64(alone), Unidentified: uint64(unidentified), Unwitnessed: uint64(unwitnessed),
+		})
 	}
 }
 
 // previewPage goes on after a source, or within one.
-func previewPage(state rsm.Reader, planner *policy.Planner, wait func(source string) time.Duration, after string) *api.PreviewReply {
+func (s *Service) previewPage(
+	ctx context.Context, state rsm.Reader, planner *policy.Planner, wait func(source string) time.Duration, after string,
+) *api.PreviewReply {
+	ctx, cancel := context.WithTimeout(ctx, previewPatience)
+	defer cancel()
 	last, done, unfinished := strings.Cut(after, within)
 	var sources []string
 	if unfinished {
@@ -74,13 +81,13 @@ func previewPage(state rsm.Reader, planner *policy.Planner, wait func(source str
 		if reply.Next = source; !planner.Covers(source) {
 			continue
 		}
-		if source != last {
-			noteUnthinned(state, source, reply)
+		orders, unwitnessed := catalog.Foresee(state, planner, source, wait(source))
+		if unwitnessed += s.dropUnwitnessed(ctx, orders); source != last {
+			noteUnthinned(state, source, unwitnessed, reply)
 		}
-		orders := catalog.Foresee(state, planner, source, wait(source))
 		slices.SortStableFunc(orders, func(a, b catalog.Order) int { return slices.Compare(a.Backup.Position(), b.Backup.Position()) })
 		for i, o := range orders {
-			if source == last && position(o) <= done {
+			if source == last && position(o) <= done || o.Age == nil && o.Lock == nil {
 				continue
 			}
 			effect := &api.Effect{Backup: o.Backup.Listing(), Expires: o.Age.GetUntil(), LockedUntil: o.Lock.GetUntil()}
@@ -89,6 +96,9 @@ func previewPage(state rsm.Reader, planner *policy.Planner, wait func(source str
 				reply.Next = source + within + position(o)
 				return reply
 			}
+		}
+		if ctx.Err() != nil { // the next page has patience of its own
+			break
 		}
 	}
 	return reply

@@ -49,6 +49,9 @@ type Config struct {
 	Logger  *slog.Logger
 	Catalog Catalog
 	Guard   api.Guard
+	// Witnesses returns those of some later backups that together lack nothing of one, or nil. It reads their trees,
+	// which only a gateway can.
+	Witnesses func(ctx context.Context, b *catalog.Backup, candidates []*catalog.Backup) ([]*catalog.Backup, error)
 	// ConfirmMap returns once Peers has the current map.
 	ConfirmMap func(context.Context) error
 	// UpdateMap changes the map, which holds the policies, at both sites.

@@ -140,6 +140,9 @@ func simulate(t *testing.T, test func(*rig)) {
 			r.services = append(r.services, s)
 			keeper := retention.New(retention.Config{
 				Peers: s.config.Peers, Server: s.config.Server, Log: node.Log, Logger: s.config.Logger, Catalog: s, ConfirmMap: r.confirmMap, UpdateMap: r.updateMap,
+				Witnesses: func(_ context.Context, _ *catalog.Backup, candidates []*catalog.Backup) ([]*catalog.Backup, error) {
+					return candidates[:1], nil // this rig has no trees
+				},
 			})
 			if len(r.services) == nodesPerCell {
 				r.retention = keeper

@@ -107,9 +107,11 @@ func TestZ1_TwoJobsDumpsOfOneNameAreKeptAndLockedApart(t *testing.T) {
 func TestZ1_PathsKeepTheirSeriesWhateverTheirJobIsCalled(t *testing.T) {
 	withDumps(t, vault.LineLevel, func(t *testing.T, d dumps) {
 		folder := client.FromFS(fleet.New(1, 0.0001, fleet.Laptops).Machines[0])
-		first, _, last := d.save(folder, "old"), d.save(folder, "old"), d.save(folder, "new")
-		left, _ := d.thinned()
-		require.Equal(t, []client.BackupID{first, last}, left)
+		first, _, lastOld := d.save(folder, "old"), d.save(folder, "old"), d.save(folder, "old")
+		_, last := d.save(folder, "new"), d.save(folder, "new")
+		left, locked := d.thinned()
+		require.Equal(t, []client.BackupID{first, lastOld, last}, left, "the name may be another job's, so its last backup stays")
+		require.Equal(t, []client.BackupID{first}, locked)
 	})
 }
 

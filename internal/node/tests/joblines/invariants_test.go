@@ -179,7 +179,7 @@ func (p *player) checkExpiry() {
 		left := s.left()
 		for i, b := range left {
 			isSpare := slices.ContainsFunc(left[i+1:], func(later *backup) bool {
-				return later.level >= current && later.sameLine(b) && later.listed.Whole()
+				return later.level >= current && later.sameLine(b) && later.listed.Job == b.listed.Job && later.listed.Whole()
 			})
 			if isSpare {
 				p.expect(s, spareGoes, !harsh[b.made.ID].IsZero(), "%s never expires", b)

@@ -1,0 +1,87 @@
+package policy
+
+import (
+	"slices"
+)
+
+// A backup's mark says whether it had shrunk from its line's last when it was made. Some sizes were never weighed so:
+// that of a backup which brought its date along, of a redacted copy, and of one job against another. Policies weigh those (R17).
+
+// UnderHalf reports whether a size has shrunk from another.
+func UnderHalf(size, of uint64) bool { return size < (of+1)/2 }
+
+func (b Backup) hasShrunkFrom(other Backup) bool {
+	return UnderHalf(b.Bytes, other.Bytes) && b.Created.Sub(other.Created).Abs() <= ShrinkWindow
+}
+
+// withFlawsBySize returns the backups with a mark on each unweighed one that has shrunk from the last full-sized
+// backup of its job. A dated one is held against the next too, since it may be the first that is left.
+// It returns the same slice if it marks none.
+func withFlawsBySize(backups []Backup) []Backup {
+	if !slices.ContainsFunc(backups, func(b Backup) bool { return b.Unweighed || b.Redacted }) && !hasSeveralJobs(backups) {
+		return backups
+	}
+	marked := slices.Clone(backups)
+	before, lastJobs := map[string]Backup{}, map[string]string{}
+	for i, b := range backups {
+		line, job := b.lineName(), b.jobName()
+		full, known := before[job]
+		if known && (b.Unweighed || b.Redacted || lastJobs[line] != b.Job) {
+			marked[i].Shrunk = b.Shrunk || b.hasShrunkFrom(full)
+		}
+		if lastJobs[line] = b.Job; !marked[i].Shrunk && !b.Emptied {
+			before[job] = b
+		}
+	}
+	after := map[string]Backup{}
+	for i, b := range slices.Backward(backups) {
+		if next, known := after[b.jobName()]; known && b.Unweighed && b.hasShrunkFrom(next) {
+			marked[i].Shrunk = true
+		} else if !b.Emptied {
+			after[b.jobName()] = b
+		}
+	}
+	return marked
+}
+
+// spareBySize keeps and locks what the rules would if the unweighed backups had their marks, and the emptied copies were gone.
+// So none of those takes a period from a whole backup.
+func (p *Planner) spareBySize(source string, backups []Backup, fates []Fate) {
+	marked, differs := withFlawsBySize(backups), false
+	var places []int
+	for i, b := range marked {
+		if b.Emptied {
+			fates[i].Locks = nil // its period's next backup gets them
+		} else {
+			places = append(places, i)
+		}
+		differs = differs || b.Emptied || b.Shrunk != backups[i].Shrunk
+	}
+	if !differs {
+		return
+	}
+	for i, weighed := range p.planInOrders(source, pick(marked, places)) {
+		fates[places[i]].spare(weighed)
+		fates[places[i]].lock(weighed.Locks...)
+	}
+}
+
+// spareFullSized keeps each job's last full-sized backup for ShrinkWindow, if that job's next one has shrunk, or if
+// another job that could replace it has saved under half as much. That one's own last backup may have been as small.
+func spareFullSized(backups []Backup, fates []Fate) {
+	lastOf := map[uint32][]int{} // by series
+	for i, b := range backups {
+		last := lastOf[b.Series]
+		for _, at := range last {
+			full := backups[at]
+			isOwn := b.sameJob(full)
+			if isOwn && b.Shrunk || !isOwn && b.covers(full) && UnderHalf(b.Bytes, full.Bytes) {
+				fates[at].Age = max(fates[at].Age, ShrinkWindow)
+			}
+		}
+		if b.counts() && !b.Shrunk {
+			isReplaced := func(at int) bool { return b.sameJob(backups[at]) && b.Supersedes(backups[at]) }
+			lastOf[b.Series] = append(slices.DeleteFunc(last, isReplaced), i)
+		}
+	}
+}

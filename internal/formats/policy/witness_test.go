@@ -1,0 +1,109 @@
+package policy
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// chained returns so many backups of one line, each of which was compared with the one before it.
+func chained(count int, edit func(i int, b *Backup)) []Backup {
+	return edited(count, func(i int, b *Backup) {
+		b.Series, b.Link, b.Bytes = 1, Compared, 1000
+		edit(i, b)
+	})
+}
+
+func TestR17_OnlyAChainOfComparisonsProvesAWitness(t *testing.T) {
+	for name, c := range map[string]struct {
+		edit func(last *Backup)
+		want Witnesses
+	}{
+		"the same line":    {func(*Backup) {}, Witnesses{[]int{1}, true}},
+		"another line":     {func(b *Backup) { b.Filters, b.Omits = nil, nil }, Witnesses{[]int{1}, false}},
+		"no comparison":    {func(b *Backup) { b.Link = Broken }, Witnesses{[]int{1}, false}},
+		"a redacted copy":  {func(b *Backup) { b.Redacted = true }, Witnesses{[]int{1}, false}},
+		"an emptied copy":  {func(b *Backup) { b.Redacted, b.Emptied = true, true }, Witnesses{}},
+		"another job":      {func(b *Backup) { b.Job = "wiki" }, Witnesses{}},
+		"an imported one":  {func(b *Backup) { b.Imported, b.Link = march, Unlinked }, Witnesses{}},
+		"its own keep":     {func(b *Backup) { b.OwnRetention = true }, Witnesses{}},
+		"damaged":          {func(b *Backup) { b.Unsound = true }, Witnesses{}},
+		"further excludes": {func(b *Backup) { b.Omits = Omissions{7, 8} }, Witnesses{}},
+	} {
+		backups := chained(2, func(_ int, b *Backup) { b.Filters, b.Omits = Omissions{7}, Omissions{7} })
+		c.edit(&backups[1])
+		require.Equal(t, c.want, EvidenceOf(backups).For(0), name)
+		require.Equal(t, c.want.Places != nil, fatesOf(t, backups, rules("UTC"))[0].Expire, name)
+	}
+}
+
+func TestR17_ABackupThatShowsABreakInItsChainStaysAsLongAsTheOneBefore(t *testing.T) {
+	backups := chained(4, func(int, *Backup) {})
+	backups[1].Link = Broken
+	require.Equal(t, []int{1, 3}, kept(t, backups, rules("UTC")))
+	require.False(t, EvidenceOf(backups).For(0).Proven)
+	require.Equal(t, []int{2}, kept(t, backups[1:], rules("UTC")))
+}
+
+func TestEX2_ALossThatOnlyAnotherLineHasSeenKeepsTheBackupBeforeIt(t *testing.T) {
+	backups := chained(4, func(int, *Backup) {})
+	backups[1].Filters, backups[1].Omits, backups[1].Bytes = Omissions{7}, Omissions{7}, 9000
+	for i, fate := range fatesOf(t, backups, rules("UTC")) {
+		require.Equal(t, i == 1, fate.Age == ShrinkWindow, i)
+	}
+}
+
+func TestEX3_JobsThatTakeTurnsOnOnePathEachHaveTheirPeriodsAndLocks(t *testing.T) {
+	backups := chained(8, func(i int, b *Backup) {
+		b.Created, b.Job = march.AddDate(0, 0, i/2).Add(time.Duration(i)*time.Minute), []string{"orders", "wiki"}[i%2]
+	})
+	require.Equal(t, []int{4, 5, 6, 7}, kept(t, backups, rules("UTC", 2)))
+	require.Equal(t, []int{0, 1}, locked(t, backups, locking(rules("UTC"), Monthly)))
+}
+
+func TestEX3_AJobThatIsRenamedLeavesOneBackupBehind(t *testing.T) {
+	backups := chained(8, func(i int, b *Backup) { b.Created, b.Job = march.AddDate(0, 0, i), []string{"old", "new"}[i/4] })
+	require.Equal(t, []int{3, 6, 7}, kept(t, backups, rules("UTC", 2)))
+	require.Equal(t, []int{0}, locked(t, backups, locking(rules("UTC"), Monthly)))
+}
+
+func TestEX3_ASmallJobsDumpThatIsCutOffIsWeighedAgainstItsOwn(t *testing.T) {
+	backups := chained(6, func(i int, b *Backup) { b.Job = []string{"orders", "wiki"}[i%2] })
+	backups[1].Bytes, backups[3].Bytes, backups[5].Bytes = 1900, 900, 900
+	require.Contains(t, kept(t, backups, rules("UTC")), 1)
+}
+
+func TestEX4_ADatedBackupIsWeighedAgainstTheOneBeforeIt(t *testing.T) {
+	backups := chained(3, func(_ int, b *Backup) { b.Imported, b.Link, b.Unweighed = march.AddDate(1, 0, 0), Unlinked, true })
+	require.Equal(t, []int{2}, kept(t, backups, rules("UTC")))
+	backups[2].Bytes = 1
+	require.Equal(t, []int{1, 2}, kept(t, backups, rules("UTC")))
+}
+
+func TestEX5_ARedactedCopyThatHasLostMostTakesNoPeriod(t *testing.T) {
+	backups := chained(6, func(i int, b *Backup) { b.Created = march.AddDate(0, 0, i) })
+	for _, i := range []int{0, 3, 4} {
+		backups[i].Redacted, backups[i].Emptied, backups[i].Bytes = true, true, 0
+	}
+	require.Subset(t, kept(t, backups, rules("UTC", 3)), []int{1, 2, 5})
+	require.Equal(t, []int{1}, locked(t, backups, locking(rules("UTC"), Monthly)))
+
+	backups[3].Emptied, backups[3].Bytes = false, 10
+	require.Equal(t, []int{2, 3}, kept(t, backups[:4], rules("UTC")))
+}
+
+func TestEX6_AParkedBackupReplacesOnlyThoseThatItSurelyFollows(t *testing.T) {
+	for name, doubt := range map[string]func(parked *Backup){
+		"":                     func(*Backup) {},
+		"within its leeway":    func(b *Backup) { b.Leeway = 2 * time.Hour },
+		"dated before":         func(b *Backup) { b.Created = march.Add(-time.Second) },
+		"its client disagrees": func(b *Backup) { b.Asked = march.Add(-time.Second) },
+	} {
+		backups := chained(2, func(_ int, b *Backup) { b.Asked = b.Created })
+		backups[1].Unparked, backups[1].Leeway = march.Add(3*time.Hour), time.Minute
+		doubt(&backups[1])
+		require.Equal(t, name != "", slices.Contains(kept(t, backups, rules("UTC")), 0), name)
+	}
+}
