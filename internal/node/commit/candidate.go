@@ -99,6 +99,7 @@ func (c *Committer) Compare(ctx context.Context, b *Candidate, sound tree.Survey
 	if b.Once || b.Manifest.Object != nil || b.Past != nil {
 		return nil
 	}
+	b.filters = c.Comparer.JoinedFilters(ctx, source, b.identity.Line(b.filters), b.Manifest, b.AllowEmpty)
 	b.compared, err = c.Comparer.Compare(ctx, compare.Newcomer{
 		Surveyed: sound, Source: source, Line: b.identity.Line(b.filters), Manifest: b.Manifest,
 		Deserted: b.Deserted, Incomplete: b.Incomplete, Size: catalog.Amount{Bytes: b.Summary.LogicalBytes, Files: b.Summary.Files},

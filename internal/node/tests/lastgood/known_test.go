@@ -1,37 +1,18 @@
 package lastgood_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
-
-// An agent adds excludes for the machine's secrets to each job, and a backup by hand has none.
-func TestKnownBug_F412_ACentralJobThatIsAlsoRunByHandIsTwoJobs(t *testing.T) {
-	withJobs(t, func(t *testing.T, j jobs) {
-		j.write("charts", chartsFrom(0, 2))
-		byAgent := client.Filter{Exclude: []string{"/etc/lockvault", "/run/credentials"}}
-		for _, filter := range []client.Filter{byAgent, {}, byAgent, {}} {
-			time.Sleep(time.Second)
-			j.Must(j.Client("east").Backup(j.Ctx, client.Paths(j.top), client.BackupOptions{Source: "ward", Job: "charts", Filter: filter}))
-		}
-		_, err := j.Client("east").Newest(j.Ctx, client.NewestOptions{Source: "ward", Job: "charts", Normal: true})
-		if _, several := errors.AsType[*client.JobsError](err); !several {
-			require.NoError(t, err)
-		}
-		knowntest.Expect(t, err == nil, "a job's name is enough to choose its last normal backup")
-	})
-}
 
 func TestKnownBug_F414_NoBackupOfOneWindowsPathExpiresBeforeTheUpgradeIsFinished(t *testing.T) {
 	unfinished := func(m *site.Map) { m.Settings.FormatLevel = uint32(vault.LineLevel - 1) }
