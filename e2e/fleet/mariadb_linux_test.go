@@ -26,29 +26,37 @@ type mariaDB struct {
 
 func startMariaDB(t *testing.T) *mariaDB {
 	db := &mariaDB{t: t, dir: e2e.ShortTempDir(t)}
-	for _, name := range []string{"mariadb", "mariadb-dump"} {
+	for _, name := range []string{"mariadb", "mariadb-dump", "mariadb-backup"} {
 		script := fmt.Appendf(nil, "#!/bin/sh\nexec %s --no-defaults --socket=%s/socket --user=root \"$@\"\n", needtest.Program(t, name), db.dir)
 		e2e.WriteFile(t, filepath.Join(db.dir, name), script)
 		require.NoError(t, os.Chmod(filepath.Join(db.dir, name), 0o700))
 	}
+	install := exec.Command(needtest.Program(t, "mariadb-install-db"), db.flags("--auth-root-authentication-method=normal", "--skip-test-db", "--skip-name-resolve")...)
+	output, err := install.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	db.start()
+	return db
+}
+
+func (db *mariaDB) flags(more ...string) []string {
 	flags := []string{"--no-defaults", "--datadir=" + db.dir + "/data", "--tmpdir=" + db.dir, "--innodb-log-file-size=16M", "--innodb-use-native-aio=0"}
 	if os.Geteuid() == 0 {
 		flags = append(flags, "--user=root")
 	}
-	install := exec.Command(needtest.Program(t, "mariadb-install-db"), append(flags, "--auth-root-authentication-method=normal", "--skip-test-db", "--skip-name-resolve")...)
-	output, err := install.CombinedOutput()
-	require.NoError(t, err, "%s", output)
-	server := exec.Command(needtest.Program(t, "mariadbd"), append(flags, "--skip-networking", "--socket="+db.dir+"/socket")...)
-	server.Stderr = t.Output()
-	require.NoError(t, server.Start())
+	return append(flags, more...)
+}
+
+func (db *mariaDB) start() {
+	server := exec.Command(needtest.Program(db.t, "mariadbd"), db.flags("--skip-networking", "--socket="+db.dir+"/socket")...)
+	server.Stderr = db.t.Output()
+	require.NoError(db.t, server.Start())
 	db.stop = sync.OnceFunc(func() { _ = server.Process.Kill(); _ = server.Wait() })
-	t.Cleanup(db.stop)
-	e2e.Eventually(t, "MariaDB to start", func() bool { return db.command("SELECT 1").Run() == nil })
-	return db
+	db.t.Cleanup(db.stop)
+	e2e.Eventually(db.t, "MariaDB to start", func() bool { return db.command("SELECT 1").Run() == nil })
 }
 
 func (db *mariaDB) command(statements string) *exec.Cmd {
-	return exec.Command("/bin/sh", filepath.Join(db.dir, "mariadb"), "--default-character-set=utf8mb4", "--skip-column-names", "--execute", statements)
+	return exec.Command("/bin/sh", filepath.Join(db.dir, "mariadb"), "--default-character-set=utf8mb4", "--comments", "--binary-mode", "--skip-column-names", "--execute", statements)
 }
 
 func (db *mariaDB) sql(statements string) string {
@@ -110,6 +118,8 @@ func TestZ16_TheMariaDBRecipeSavesOnlyWholeDumps(t *testing.T) {
 
 	require.Empty(t, run(func() {}))
 	want := db.sql(mariaDBSummary)
+	follow(db, "mariadb-dump", "--databases records", "--databases records missing | gzip")
+	require.Equal(t, "command-failed", run(func() {}), "the dump is piped, and fails after its first database")
 	db.stop()
 	follow(db, "mariadb-dump", "--databases records", "--databases records | gzip")
 	require.Equal(t, "command-failed", run(func() {}), "the server is down, and the dump is piped")
