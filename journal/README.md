@@ -179,6 +179,7 @@ the design moves on, so it may describe code that has gone. The last column says
 | --- | --- | --- |
 | [What the fixes of 0.7.0 cost](cost-of-0.7.0.md) | The night is a quarter longer, and takes half as much CPU again. | |
 | [One of each mechanism](mechanisms.md) | One batcher, load meter, retry policy and buffer pool. The aim for timers was met only in part. | |
+| [One way to start](one-way-to-start.md) | One function prepares every long-running program, and the timer no longer stands down. | |
 | [Runtime tricks](runtime-tricks.md) | Each was taken out in turn. Only the timer slack and Pebble's test-only scheduler paid, and stay. | |
 | [The history check](history-check.md) | Recorded requests are judged by the manual alone. It lists every bug that it found. | |
 | [Simulation](simulation.md) | Whole nodes run on simulated time under the history check, and a model checks cleanup. | |

@@ -65,8 +65,7 @@ It still runs in its window, so restore it before you enable its agent. To run i
 
 ### The timer
 
-An enabled `lockvault-backup.timer` stands down while a running agent's jobs have saved all of its `PATHS` whole in the last 48 hours. It comes back when such a job fails, parks or is changed.
-If a job leaves out files or mounts on purpose, or runs less often, disable the timer yourself. Restart the agent after you change `PATHS`.
+An enabled `lockvault-backup.timer` runs whatever the agent does. Up to 0.8.0 it [stood down](one-way-to-start.md) for jobs that saved its paths.
 
 ### Why a backup is missing
 

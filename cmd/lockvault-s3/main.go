@@ -18,6 +18,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/base/daemon"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/operator/s3"
 	"github.com/lockvault/lockvault/internal/protocol/config"
@@ -30,6 +31,7 @@ type options struct {
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once
+	log := daemon.Start(os.Stderr)
 	var o options
 	started := false
 	command := &cobra.Command{
@@ -39,7 +41,7 @@ func main() {
 		Version: vault.Release, Args: cobra.NoArgs, SilenceUsage: true, SilenceErrors: true, DisableFlagsInUseLine: true,
 		RunE: func(*cobra.Command, []string) error {
 			started = true
-			return o.serve(ctx)
+			return o.serve(ctx, log.Logger)
 		},
 	}
 	flags := command.Flags()
@@ -50,11 +52,13 @@ func main() {
 	flags.StringVar(&o.keyFile, "tls-key", "", "a `FILE` with its private key, in PEM")
 	flags.StringVar(&o.domain, "domain", "", "also serve buckets as BUCKET.`NAME` (default: the certificate's *.NAME, or localhost)")
 	err := command.Execute()
-	if err == nil {
-		return
+	if err != nil {
+		fmt.Fprintln(log, "lockvault-s3:", err)
 	}
-	fmt.Fprintln(os.Stderr, "lockvault-s3:", err)
+	log.Flush()
 	switch kind := vault.KindOf(err); {
+	case err == nil:
+		return
 	case !started:
 		os.Exit(int(vault.Invalid))
 	case kind == vault.Invalid || kind == vault.Denied:
@@ -63,7 +67,7 @@ func main() {
 	os.Exit(int(vault.Failed))
 }
 
-func (o *options) serve(ctx context.Context) error {
+func (o *options) serve(ctx context.Context, logger *slog.Logger) error {
 	configFile := cmp.Or(o.config, os.Getenv("LOCKVAULT_CONFIG"))
 	if configFile == "" {
 		return vault.Errorf(vault.Invalid, "name the endpoint's config with --config or LOCKVAULT_CONFIG")
@@ -82,7 +86,7 @@ func (o *options) serve(ctx context.Context) error {
 	}
 	defer c.Close()
 	go c.FollowNodes(ctx)
-	store, logger := c.ObjectStore(), slog.New(slog.NewTextHandler(os.Stderr, nil))
+	store := c.ObjectStore()
 	// An endpoint may start before its cluster, but one with the wrong credential would refuse every request.
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)

@@ -2,10 +2,8 @@ package main
 
 import (
 	"cmp"
-	"log/slog"
 	"os"
 	"path/filepath"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -14,7 +12,7 @@ import (
 )
 
 func (a *app) agentCommand() *cobra.Command {
-	config := agent.Config{Connect: a.newClient}
+	config := agent.Config{Connect: a.newClient, WatchHangUps: watchHangUps}
 	command := &cobra.Command{
 		Use:   "agent",
 		Short: "Run this machine's jobs until stopped",
@@ -23,6 +21,7 @@ While the cluster is out of reach, it goes by the jobs that it last had. Logs go
 		Example: "  lockvault agent --config /etc/lockvault/client.json",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			a.startDaemon()
 			defer limitMemory()()
 			if err := a.needRole(vault.RoleSource, "an agent needs the credential of a source"); err != nil {
 				return err
@@ -44,7 +43,7 @@ While the cluster is out of reach, it goes by the jobs that it last had. Logs go
 			if config.ConfigFile, err = a.configFile(); err != nil {
 				return err
 			}
-			config.Logger = slog.New(slog.NewTextHandler(a.stderr, nil))
+			config.Logger, config.CommandLog = a.log.Logger, a.log
 			return agent.Run(command.Context(), config)
 		},
 	}
@@ -52,11 +51,10 @@ While the cluster is out of reach, it goes by the jobs that it last had. Logs go
 	flags.StringVar(&config.Source, "source", "", "the `NAME` of this machine (default: the credential's own)")
 	flags.StringVar(&config.StateDir, "state", "", "the `DIR` that keeps the jobs across restarts (default: beside the cache)")
 	flags.StringVar(&config.CommandDir, "commands", "/etc/lockvault/commands", "the `DIR` of the programs that a job may name")
-	flags.StringVar(&config.CoveredFile, "covered-file", "", "keep this `FILE` while a job saves paths, so that a timer can stand down")
 	trustRestartsFlag(command, &config.TrustRestarts)
-	flags.Func("timer-paths", "keep that file only while jobs save all these `PATHS`, separated by spaces", func(paths string) error {
-		config.TimerPaths = strings.Fields(paths)
-		return nil
-	})
+	for _, name := range []string{"covered-file", "timer-paths"} { // a unit that was copied from 0.8.0 still gives them
+		flags.String(name, "", "")
+		flags.Lookup(name).Hidden = true
+	}
 	return command
 }

@@ -3,24 +3,21 @@ package main
 import (
 	"io"
 	"os"
-	"os/signal"
 	"runtime"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
+	"github.com/lockvault/lockvault/internal/base/daemon"
 	"github.com/lockvault/lockvault/internal/protocol/human"
 )
 
 // outputPatience is how long a backup waits for the reader of its notes.
 const outputPatience = 5 * time.Second
 
-const linesMissing = "lockvault: some lines are missing here, as they were not being read\n"
-
 // outliveOutput keeps a closed pipe, a reader that has stopped or a lost terminal from ending or holding up a backup.
 func (a *app) outliveOutput() {
-	outliveReaders()
+	daemon.OutliveReaders()
 	if human.IsTerminal(a.stderr) {
 		return
 	}
@@ -29,12 +26,6 @@ func (a *app) outliveOutput() {
 		a.stdout = notes
 	}
 	a.stderr = notes
-}
-
-// outliveReaders keeps a closed pipe or a lost terminal from ending the process.
-func outliveReaders() {
-	// Unlike signal.Ignore, this is not inherited by the command that is backed up.
-	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE, syscall.SIGHUP)
 }
 
 func sameFile(a, b io.Writer) bool {
@@ -71,7 +62,7 @@ func (w *lossyWriter) Write(text []byte) (int, error) {
 	}
 	own, done := slices.Clone(text), make(chan struct{})
 	if w.dropped {
-		own = append([]byte(linesMissing), text...)
+		own = append([]byte(daemon.LinesMissing), text...)
 	}
 	go func() {
 		defer close(done)

@@ -51,7 +51,8 @@ func (a *app) streamInput(f *backupFlags, command []string) (client.Input, error
 				"If you check the writer yourself, add --trust-pipe or set %s=1",
 			shellescape.QuoteCommand(a.args), trustPipeVariable)
 	}
-	return client.Stream(f.stdinName, relay(pipe)).Checked(watchHangUps()), nil
+	hungUp, _ := watchHangUps()
+	return client.Stream(f.stdinName, relay(pipe)).Checked(hungUp), nil
 }
 
 // commandInput returns a command's output. The command inherits standard input, unless that is a pipe or a socket
@@ -66,7 +67,7 @@ func (a *app) commandInput(f *backupFlags, command []string) (client.Input, erro
 		}
 		writer.Stdin = f.withheld.standIn
 	}
-	hungUp := watchHangUps()
+	hungUp, _ := watchHangUps()
 	check := func() error { return cmp.Or(f.withheld.refusal(), hungUp()) }
 	return client.Command(f.stdinName, writer).Checked(check), nil
 }

@@ -9,11 +9,8 @@ import (
 	"crypto/rand"
 	"fmt"
 	"io"
-	"log/slog"
 	"net"
-	"os/signal"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -39,7 +36,7 @@ Any address but loopback needs --tls-cert and --tls-key.`,
 		Example: `  lockvault dashboard --config auditor.json
   lockvault dashboard --listen :8443 --tls-cert cert.pem --tls-key key.pem --password-file password.txt`,
 		RunE: func(command *cobra.Command, _ []string) error {
-			signal.Ignore(syscall.SIGHUP) // renewal hooks send it, and the certificate is read again in any case
+			a.startDaemon()
 			path, err := a.auditorConfig()
 			if err != nil {
 				return err
@@ -50,7 +47,7 @@ Any address but loopback needs --tls-cert and --tls-key.`,
 			}
 			board, err := dashboard.New(dashboard.Config{
 				Connect: a.eachTime(path), Password: password, Window: window, Zone: time.Local,
-				History: cmp.Or(history, path+".space"), Logger: slog.New(slog.NewTextHandler(a.stderr, nil)),
+				History: cmp.Or(history, path+".space"), Logger: a.log.Logger,
 			})
 			if err != nil {
 				return err

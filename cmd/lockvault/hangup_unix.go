@@ -14,7 +14,7 @@ var errHungUp = errors.New("a hang-up may have cut the data short: to outlive th
 
 // watchHangUps returns the check for the end of a stream, which fails if this process has had a hang-up (R17).
 // Neither nohup nor an exit status excuses one: a writer may heed it all the same, and a shell may hide its child's death.
-func watchHangUps() func() error {
+func watchHangUps() (check func() error, stop func()) {
 	hangUps := make(chan os.Signal, 1)
 	signal.Notify(hangUps, syscall.SIGHUP)
 	return func() error {
@@ -23,7 +23,7 @@ func watchHangUps() func() error {
 			return errHungUp
 		}
 		return nil
-	}
+	}, func() { signal.Stop(hangUps) }
 }
 
 // awaitSignals returns once the signals that have been sent to this process have reached their channels.

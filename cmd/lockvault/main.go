@@ -12,6 +12,7 @@ import (
 	"strings"
 	"syscall"
 
+	"github.com/lockvault/lockvault/internal/base/daemon"
 	"github.com/lockvault/lockvault/internal/base/vault"
 )
 
@@ -25,7 +26,7 @@ func main() {
 
 // run carries out one command line and returns its exit code.
 func (a *app) run(ctx context.Context, args []string) int {
-	defer a.flushLog()
+	defer func() { a.log.Flush() }()
 	a.args = args
 	root := a.rootCommand()
 	root.SetArgs(args)
@@ -51,6 +52,12 @@ func (a *app) run(ctx context.Context, args []string) int {
 		a.advise(ctx, err)
 	}
 	return exitCode(err)
+}
+
+// startDaemon is how each command that runs until it is stopped begins. Its notes then go to the log too.
+func (a *app) startDaemon() {
+	a.log = daemon.Start(a.stderr)
+	a.stderr = a.log
 }
 
 // exitOneSite is the only exit code that is not its kind's number.

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/base/daemon"
 )
 
 // app is what every command shares: the global flags and the standard streams.
@@ -22,6 +23,7 @@ type app struct {
 	ownsProcess    bool // nothing runs beside the command, or after it
 
 	client *client.Client // once connect has made it
+	log    *daemon.Log    // once startDaemon has made it
 	// advise, if set, says what else the user can do after the command has failed.
 	advise func(context.Context, error)
 

@@ -118,7 +118,7 @@ func TestF333_AJobCanTrustSyncs(t *testing.T) {
 	m.countInFiles()
 	e2e.WriteFile(t, m.dir+"/job.yaml", fmt.Appendf(nil, "sources: %s\npaths: %s/m/srv\nsnapshot: true\ntrust-syncs: true\nevery: 1h\n", m.source(), m.dir))
 	m.OK("job", "set", "database", "--file", m.dir+"/job.yaml")
-	m.Shell(fmt.Sprintf(`lockvault agent --source %s --state %s/state --covered-file %[2]s/covered &`, m.source(), m.dir))
+	m.Shell(fmt.Sprintf(`lockvault agent --source %s --state %s/state &`, m.source(), m.dir))
 	m.OK("job", "run", m.source())
 	var machines []client.Machine
 	e2e.Eventually(t, "the run", func() bool {

@@ -4,7 +4,6 @@ package fleet
 
 import (
 	"fmt"
-	"os"
 	"path/filepath"
 	"sync"
 	"syscall"
@@ -34,7 +33,7 @@ func setJob(c *e2e.Cluster, name, format string, args ...any) {
 // startAgent runs a machine's agent, with all of its files in one folder.
 func startAgent(c *e2e.Cluster, source, dir string, flags ...string) (stop func()) {
 	machine := c.As(vault.Identity{Name: source, Roles: vault.RoleSource, Source: source}).WithNoLimit()
-	agent := machine.Command("agent", "--state", dir, "--commands", dir, "--covered-file", filepath.Join(dir, "covered"))
+	agent := machine.Command("agent", "--state", dir, "--commands", dir)
 	agent.Args = append(agent.Args, flags...)
 	require.NoError(c.T, agent.Start())
 	stop = sync.OnceFunc(func() {
@@ -66,10 +65,8 @@ func TestAnAgentFollowsItsJob(t *testing.T) {
 	c.OK("job", "run", "laptop-1")
 	ran := awaitRun(c.User, "laptop-1", client.JobState{})
 	require.Empty(t, ran.Error)
-	require.FileExists(t, filepath.Join(dir, "covered"))
 
 	stop()
-	require.NoFileExists(t, filepath.Join(dir, "covered"), "the timer must take over")
 	startAgent(c, "laptop-1", dir)
 	setJob(c, "laptops", "sources: laptop-*\npaths: %s\n", second)
 	c.OK("job", "run", "laptop-1")
@@ -82,9 +79,10 @@ func TestAnAgentFollowsItsJob(t *testing.T) {
 
 	c.OK("job", "remove", "laptops")
 	c.Fails(4, "job", "remove", "laptops")
-	e2e.Eventually(t, "the timer to take over", func() bool {
-		_, err := os.Stat(filepath.Join(dir, "covered"))
-		return err != nil
+	e2e.Eventually(t, "the agent to drop the job", func() bool {
+		var machines []client.Machine
+		c.JSON(&machines, "job", "status")
+		return len(machines) == 1 && len(machines[0].Jobs) == 0
 	})
 	trail := c.OK("audit", "list")
 	require.Contains(t, trail, "removed")

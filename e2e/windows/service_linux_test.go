@@ -56,10 +56,16 @@ func TestAMachineRunsACentralJobAsAService(t *testing.T) {
 
 	e2e.WriteFile(t, data+"/Docs/3/new.txt", []byte("today's work"))
 	night()
-	log, err := os.ReadFile(w.Drive + "/Program Files/Lockvault/private/agent.log")
-	require.NoError(t, err)
-	nights := regexp.MustCompile(`msg=saved .* read_bytes=(\d+)`).FindAllSubmatch(log, -1)
-	require.Len(t, nights, 2, "%s", log)
+	logged := func(pattern string, times int) (found [][][]byte) {
+		e2e.Eventually(t, "the log to have "+pattern, func() bool {
+			log, _ := os.ReadFile(w.Drive + "/Program Files/Lockvault/private/agent.log")
+			found = regexp.MustCompile(pattern).FindAllSubmatch(log, -1)
+			return len(found) >= times
+		})
+		require.Len(t, found, times)
+		return found
+	}
+	nights := logged(`msg=saved .* read_bytes=(\d+)`, 2)
 	first, _ := strconv.Atoi(string(nights[0][1]))
 	second, _ := strconv.Atoi(string(nights[1][1]))
 	require.Greater(t, first, documents*documentBytes)
@@ -88,6 +94,12 @@ func TestAMachineRunsACentralJobAsAService(t *testing.T) {
 	saved := c.OK("find", `C:\Program Files\Lockvault\**`, "--source", "laptop-1")
 	require.Contains(t, saved, "Lockvault/commands")
 	require.NotContains(t, saved, "private")
+
+	e2e.WriteFile(t, w.Drive+"/Program Files/Lockvault/commands/dump.bat", []byte("@echo a table is locked 1>&2\r\n@echo rows\r\n"))
+	e2e.WriteFile(t, job, []byte("sources: laptop-*\ncommand: dump\nfile: dump\nwindow: "+window+"\n"))
+	c.OK("job", "set", "laptops", "--file", job)
+	night()
+	logged("a table is locked", 1)
 
 	require.Contains(t, w.OK("service", "remove"), "is removed")
 	require.Contains(t, w.OK("service", "remove"), "is not installed")

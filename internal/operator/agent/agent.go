@@ -8,6 +8,7 @@ package agent
 import (
 	"bytes"
 	"context"
+	"io"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -41,12 +42,14 @@ type Config struct {
 	ConfigFile string
 	// StateDir keeps the jobs and how they stand. CommandDir has the programs that a job may name.
 	StateDir, CommandDir string
-	// CoveredFile, if set, exists while jobs save paths of this machine, and all of TimerPaths.
-	CoveredFile string
-	TimerPaths  []string
 	// TrustRestarts is as in client.BackupOptions.
 	TrustRestarts bool
 	Logger        *slog.Logger
+	// CommandLog gets what a job's command prints on its standard error.
+	CommandLog io.Writer
+	// WatchHangUps, if set, returns a check that fails once the process has had a hang-up.
+	// The agent outlives one, but it may have cut a dump short (R17).
+	WatchHangUps func() (check func() error, stop func())
 }
 
 type agent struct {
@@ -76,9 +79,6 @@ func Run(ctx context.Context, config Config) error {
 		for pause := time.Duration(0); pace.Await(ctx, a.news, pause); {
 			pause = a.checkIn(ctx)
 			pause -= rand.N(pause / 4) // so that machines which started together drift apart
-			a.mu.Lock()
-			a.tellTimer() // a run may be stuck
-			a.mu.Unlock()
 		}
 	})
 	for ctx.Err() == nil {

@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -41,11 +40,4 @@ func TestI11_NoJobSavesTheSecretsUnderAnotherName(t *testing.T) {
 			require.ErrorIs(t, checkNoSecrets(&api.Job{Paths: []string{root + path}}, []string{root + secret}), vault.Denied, path)
 		}
 	}
-}
-
-func TestI5_TheTimerComesBackWhenNoJobHasSavedForLong(t *testing.T) {
-	now, wanted := wallClock(), []string{"/etc", "/home"}
-	tasks := []*task{{Served: now, Saved: wanted[:1]}, {Served: now.Add(-time.Hour), Saved: wanted[1:]}}
-	require.True(t, covers(tasks, wanted, now))
-	require.False(t, covers(tasks, wanted, now.Add(evidenceLasts-time.Minute)))
 }

@@ -3,7 +3,6 @@ package agent
 import (
 	"context"
 	"errors"
-	"os"
 	"os/exec"
 	"slices"
 	"strings"
@@ -35,8 +34,7 @@ func (a *agent) run(ctx context.Context, t *task) {
 	a.mu.Unlock()
 	a.news.Ring()
 
-	shown := evidenceFor(job, a.TimerPaths)
-	result, err := a.backUp(running, job, shown, func(done uint64) {
+	result, err := a.backUp(running, job, func(done uint64) {
 		watchdog.Reset(longestStall)
 		a.mu.Lock()
 		defer a.mu.Unlock()
@@ -58,17 +56,14 @@ func (a *agent) run(ctx context.Context, t *task) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	t.end(wallClock(), causeOf(job, result, err), shortened(err))
-	switch edited := !proto.Equal(t.Job, job); {
-	case result == nil && edited: // the failure says nothing of the job as it is now
+	if result == nil && !proto.Equal(t.Job, job) { // the failure says nothing of the job as it is now
 		t.ask()
-	case result != nil && !result.Parked && !edited:
-		t.Saved = shown.saved()
 	}
 	a.save()
 	a.news.Ring()
 }
 
-func (a *agent) backUp(ctx context.Context, job *api.Job, shown *evidence, progress func(uint64)) (*client.BackupResult, error) {
+func (a *agent) backUp(ctx context.Context, job *api.Job, progress func(uint64)) (*client.BackupResult, error) {
 	terms, err := jobfile.Check(job) // the machine does not take the cluster's word for a command's name
 	if err != nil {
 		return nil, err
@@ -80,18 +75,22 @@ func (a *agent) backUp(ctx context.Context, job *api.Job, shown *evidence, progr
 	if err != nil {
 		return nil, err
 	}
+	if job.Command != "" && a.WatchHangUps != nil {
+		hungUp, stop := a.WatchHangUps()
+		defer stop()
+		input = input.Checked(hungUp)
+	}
 	options := client.BackupOptions{
 		Source: a.Source, Keep: terms.Keep, Lock: terms.Lock, Park: job.Park, BytesPerSecond: int64(terms.Rate),
-		Job: job.Name, Progress: progress, FileSaved: shown.fileSaved, TrustRestarts: a.TrustRestarts, TrustSyncs: job.TrustSyncs,
+		Job: job.Name, Progress: progress, TrustRestarts: a.TrustRestarts, TrustSyncs: job.TrustSyncs,
 		Note: func(n client.Note) {
-			shown.note(n)
 			a.Logger.Warn("a note on a file", "kind", n.Kind, "path", n.Path, "reason", n.Reason)
 		},
 	}
 	if len(job.Paths) > 0 {
 		options.Filter = client.Filter{
 			Exclude: slices.Concat(job.Exclude, secretPatterns(job, secretFolders)), ExcludeCaches: job.ExcludeCaches,
-			OneFileSystem: job.OneFileSystem, Excluded: shown.excluded,
+			OneFileSystem: job.OneFileSystem,
 		}
 	}
 	c, err := a.Connect()
@@ -120,7 +119,7 @@ func (a *agent) inputOf(ctx context.Context, job *api.Job) (client.Input, error)
 		return client.Input{}, errors.Join(errCommand, err)
 	}
 	command := exec.Command(line[0], line[1:]...) //nolint:noctx // the backup stops it
-	command.Stderr = os.Stderr
+	command.Stderr = a.CommandLog
 	return client.Command(job.File, command), nil
 }
 

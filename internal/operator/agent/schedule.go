@@ -36,11 +36,10 @@ type task struct {
 	// Failures counts the runs in a row that saved nothing. The last of them ended when Last says.
 	Failures int           `json:"failures"`
 	Last     *api.JobState `json:"last"`
-	// Saved are the timer's paths that the last run saved.
-	Saved []string `json:"saved"`
 
 	notBefore  time.Time // zero until a run is owed
 	askedInRun bool
+	hadTurn    bool // since the agent started
 }
 
 // placeOf returns a source's place among all that start in a window, from 0 up to 1. It is the same each night.
@@ -108,9 +107,12 @@ func (t *task) retryGap() time.Duration {
 func (t *task) isDue(now time.Time) bool { return !t.notBefore.IsZero() && !now.Before(t.notBefore) }
 
 // nextOf returns the task to run now, or nil. Of those that are due, it is the one that has waited longest since it last began.
-// One that was interrupted may outlast each day that its machine is on. So it also waits for those that are about to catch up.
+// One that was interrupted may outlast each day that its machine is on. So it also waits for those that are about to catch up,
+// but for each of them only once: a job whose runs outlast its "every" is owed again whenever it ends.
 func nextOf(tasks []*task, now time.Time) (next *task) {
-	othersFirst := slices.ContainsFunc(tasks, func(t *task) bool { return !t.Interrupted && t.Failures == 0 && !t.notBefore.IsZero() })
+	othersFirst := slices.ContainsFunc(tasks, func(t *task) bool {
+		return !t.hadTurn && !t.Interrupted && t.Failures == 0 && !t.notBefore.IsZero()
+	})
 	for _, t := range tasks {
 		if t.isDue(now) && (!t.Interrupted || !othersFirst) && (next == nil || t.Began.Before(next.Began)) {
 			next = t
@@ -136,21 +138,21 @@ func (t *task) change(job *api.Job, now time.Time) {
 			t.Since, t.notBefore = now, time.Time{}
 		}
 	}
-	t.Job, t.Saved, t.Failures = job, nil, 0
+	t.Job, t.Failures = job, 0
 	if isRetrying { // a mended job need not wait out its failures
 		t.Asked, t.notBefore = true, time.Time{}
 	}
 }
 
 func (t *task) begin(now time.Time) {
-	t.Began, t.Interrupted, t.askedInRun = now, true, false
+	t.Began, t.Interrupted, t.askedInRun, t.hadTurn = now, true, false, true
 	t.Last.Running, t.Last.DoneBytes = true, 0
 }
 
 // end takes the outcome of a run.
 func (t *task) end(now time.Time, cause, message string) {
 	t.Last = &api.JobState{Job: t.Job.Name, DoneBytes: t.Last.DoneBytes, Ended: now.UnixMilli(), Cause: cause, Error: message}
-	t.Interrupted, t.Saved = cause == api.CauseKilled, nil
+	t.Interrupted = cause == api.CauseKilled
 	if t.Last.SavedNothing() {
 		t.Failures++
 		t.notBefore = now.Add(t.retryGap())

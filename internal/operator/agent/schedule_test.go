@@ -153,6 +153,40 @@ func TestZ14_AnInterruptedJobLetsTheOthersCatchUpFirst(t *testing.T) {
 	}
 }
 
+func TestMA6_NoJobStarvesAnother(t *testing.T) {
+	for _, killed := range []bool{false, true} {
+		for _, place := range []float64{0, 0.5, 0.99} {
+			for frequent := 1; frequent <= 3; frequent++ {
+				m := newMachine(t, "22:00-06:00", place, "2027-01-04 09:00")
+				m.Asked, m.Interrupted, m.Began = true, true, m.now // as a restart finds it
+				if killed {
+					m.end(m.now, api.CauseKilled, "")
+				}
+				tasks := []*task{m.task}
+				for range frequent {
+					tasks = append(tasks, newTask(&api.Job{Window: "08:00-20:00", Every: "15min"}, m.now.Add(-day)))
+				}
+				turns := map[*task]int{}
+				for end := m.now.Add(6 * time.Hour); m.now.Before(end); m.now = m.now.Add(longestSleep) {
+					for _, each := range tasks {
+						each.plan(place, m.now)
+					}
+					if next := nextOf(tasks, m.now); next != nil {
+						turns[next]++
+						next.begin(m.now)
+						m.now = m.now.Add(40 * time.Minute) // so it is owed again as it ends
+						next.end(m.now, "", "")
+					}
+				}
+				require.Equal(t, 1, turns[m.task], "killed %v, at %v, beside %d", killed, place, frequent)
+				for _, each := range tasks[1:] {
+					require.GreaterOrEqual(t, turns[each], 2)
+				}
+			}
+		}
+	}
+}
+
 func TestZ8_WhatTheNodesRecallStartsNoRunOutsideTheWindow(t *testing.T) {
 	for at, want := range map[string]map[string]string{
 		"2027-01-05 12:00": {"": "06 01:00", api.CauseCommand: "06 01:00"},
@@ -184,7 +218,7 @@ func TestTheClusterCannotNameAProgramOutsideTheFolderOfCommands(t *testing.T) {
 	a := &agent{Config: Config{CommandDir: "/tmp"}}
 	for _, command := range []string{"../bin/true", "/bin/true", "true; true"} {
 		job := &api.Job{Name: "j", Sources: []string{"*"}, Window: "22:00-06:00", Command: command, File: "out"}
-		_, err := a.backUp(t.Context(), job, new(evidence), nil)
+		_, err := a.backUp(t.Context(), job, nil)
 		require.ErrorContains(t, err, "no folder or arguments")
 	}
 	_, err := new(agent).inputOf(t.Context(), &api.Job{Command: "true"})

@@ -65,7 +65,7 @@ func (a *agent) open() (unlock func(), _ error) {
 		}
 	}
 	a.save()
-	return func() { _ = errors.Join(a.setCovered(false), lock.Unlock()) }, nil
+	return func() { _ = lock.Unlock() }, nil
 }
 
 func readState(file string) (*state, error) {
@@ -92,25 +92,4 @@ func (a *agent) save() {
 	if err := config.WriteJSON(a.stateFile(), a.state); err != nil {
 		a.Logger.Warn("cannot save how the jobs stand", "error", err)
 	}
-	a.tellTimer()
-}
-
-// tellTimer has the timer stand down or go on. The caller holds mu.
-func (a *agent) tellTimer() {
-	if err := a.setCovered(covers(a.Tasks, a.TimerPaths, wallClock())); err != nil {
-		a.Logger.Warn("cannot tell the timer whether to run", "error", err)
-	}
-}
-
-func (a *agent) setCovered(covered bool) error {
-	switch {
-	case a.CoveredFile == "":
-		return nil
-	case covered:
-		return os.WriteFile(a.CoveredFile, nil, 0o600)
-	}
-	if err := os.Remove(a.CoveredFile); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
 }

@@ -246,7 +246,7 @@ func (p *plan) mayHaveBeenCentral(line *client.Line) bool {
 }
 
 // stoodIn reports whether a line has no name, and a central job has saved some of its paths since its last backup.
-// The packaged timer makes such backups while the job fails, and then stands down.
+// The packaged timer makes such backups until the job takes its place.
 func (f *facts) stoodIn(line *client.Line, since []*client.Line) bool {
 	takesOver := func(other *client.Line) bool { return f.centralJob(other.Job) != nil && other.Overlaps(line) }
 	return line.Job == "" && slices.ContainsFunc(since, takesOver)
