@@ -1594,7 +1594,9 @@ type Commit struct {
 	// Level 3, for a part or a completion: the multipart upload, which must be open.
 	Within []byte `protobuf:"bytes,861,opt,name=within,proto3" json:"within,omitempty"`
 	// Level 3: a catalog.Waivers.
-	Waived        uint32 `protobuf:"varint,820,opt,name=waived,proto3" json:"waived,omitempty"`
+	Waived uint32 `protobuf:"varint,820,opt,name=waived,proto3" json:"waived,omitempty"`
+	// Level 5, for an import: a damaged backup of the same origin is no reason to refuse it.
+	BesideDamaged bool `protobuf:"varint,10300,opt,name=beside_damaged,json=besideDamaged,proto3" json:"beside_damaged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1690,6 +1692,13 @@ func (x *Commit) GetWaived() uint32 {
 		return x.Waived
 	}
 	return 0
+}
+
+func (x *Commit) GetBesideDamaged() bool {
+	if x != nil {
+		return x.BesideDamaged
+	}
+	return false
 }
 
 // RoundEnded says that an archive has been retired.
@@ -3899,7 +3908,7 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\n" +
 	"Checkpoint\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12,\n" +
-	"\x04refs\x18\x02 \x01(\v2\x18.lockvault.catalog.PartsR\x04refs\"\xf6\x02\n" +
+	"\x04refs\x18\x02 \x01(\v2\x18.lockvault.catalog.PartsR\x04refs\"\x9e\x03\n" +
 	"\x06Commit\x121\n" +
 	"\x06backup\x18\x01 \x01(\v2\x19.lockvault.catalog.BackupR\x06backup\x12,\n" +
 	"\x04refs\x18\x02 \x01(\v2\x18.lockvault.catalog.PartsR\x04refs\x12 \n" +
@@ -3910,7 +3919,8 @@ const file_internal_log_catalog_commands_proto_rawDesc = "" +
 	"\x04once\x18\xd2\x01 \x01(\v2\x17.lockvault.catalog.OnceR\x04once\x12'\n" +
 	"\fbucket_fence\x18\xdc\x06 \x01(\x06H\x00R\vbucketFence\x88\x01\x01\x12\x17\n" +
 	"\x06within\x18\xdd\x06 \x01(\fR\x06within\x12\x17\n" +
-	"\x06waived\x18\xb4\x06 \x01(\rR\x06waivedB\x0f\n" +
+	"\x06waived\x18\xb4\x06 \x01(\rR\x06waived\x12&\n" +
+	"\x0ebeside_damaged\x18\xbcP \x01(\bR\rbesideDamagedB\x0f\n" +
 	"\r_bucket_fence\"<\n" +
 	"\n" +
 	"RoundEnded\x12\x18\n" +

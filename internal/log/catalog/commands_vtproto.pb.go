@@ -787,6 +787,7 @@ func (m *Commit) CloneVT() *Commit {
 	r.AllowEmpty = m.AllowEmpty
 	r.Once = m.Once.CloneVT()
 	r.Waived = m.Waived
+	r.BesideDamaged = m.BesideDamaged
 	if rhs := m.Ticket; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.Ticket }); ok {
 			r.Ticket = vtpb.CloneVT()
@@ -3546,6 +3547,20 @@ func (m *Commit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BesideDamaged {
+		i--
+		if m.BesideDamaged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x83
+		i--
+		dAtA[i] = 0xe0
 	}
 	if len(m.Within) > 0 {
 		i -= len(m.Within)
@@ -6674,6 +6689,9 @@ func (m *Commit) SizeVT() (n int) {
 	l = len(m.Within)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.BesideDamaged {
+		n += 4
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11128,6 +11146,26 @@ func (m *Commit) UnmarshalVT(dAtA []byte) error {
 				m.Within = []byte{}
 			}
 			iNdEx = postIndex
+		case 10300:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BesideDamaged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BesideDamaged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19329,6 +19367,26 @@ func (m *Commit) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Within = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 10300:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BesideDamaged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BesideDamaged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

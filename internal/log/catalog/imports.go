@@ -68,17 +68,27 @@ func incarnations(r rsm.Reader, cell vault.CellID, origin vault.BackupID) iter.S
 // barsImport reports whether a backup was erased or redacted, or awaits an officer's word on its removal.
 func (t *Tombstone) barsImport() bool { return t.GetErasure() != nil || t.GetHeldBack() != nil }
 
-// Incarnation returns what this cell has of an origin.
+// Incarnation returns what this cell has of an origin. Of several backups, the last copy stands for it.
 func Incarnation(r rsm.Reader, cell vault.CellID, origin vault.BackupID) (live *Backup, erased []byte) {
 	for id, b := range incarnations(r, cell, origin) {
 		switch {
-		case b.Gone == nil:
+		case b.Gone == nil && (live == nil || b.Order > live.Order):
 			live = GetBackup(r, id)
 		case b.Gone.barsImport():
 			erased = id[:]
 		}
 	}
 	return live, erased
+}
+
+// Siblings returns the other backups of b's origin. There are some only if a damaged one has been imported again.
+func (b *Backup) Siblings(r rsm.Reader) (others []*Backup) {
+	for id, other := range incarnations(r, b.ID().Cell(), b.ID()) {
+		if other.Gone == nil && id != b.ID() {
+			others = append(others, other)
+		}
+	}
+	return others
 }
 
 // ErrErasedHere refuses the import of a backup that this cluster has erased or redacted.
@@ -91,7 +101,7 @@ func (m *machine) checkOrigin(a *applicant) error {
 	switch live, erased := Incarnation(m, id.Cell(), id); {
 	case erased != nil:
 		return ErrErasedHere(erased)
-	case live != nil:
+	case live != nil && (!a.commit.BesideDamaged || !live.Damaged):
 		return vault.Errorf(vault.Failed, "it has been imported already, as backup %s", live.ID())
 	case m.at.Site != 0 && Reserved(m, a.upload.Source): // the first site reserves the source, and so learns of earlier commits here
 		return vault.Errorf(vault.Busy, "the other site may be importing the same backup of %q", a.upload.Source)

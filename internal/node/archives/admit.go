@@ -32,9 +32,7 @@ func (s *Service) find(ctx context.Context, origin []byte, forebears ...[]byte) 
 				reply, err := findCall.Call(ctx, s.Peers.Cell(at, cell), asked)
 				mu.Lock()
 				defer mu.Unlock()
-				if reply.GetBackup() != nil {
-					found = reply.Backup
-				}
+				found = laterOf(found, reply.GetBackup())
 				if len(reply.GetErased()) > 0 {
 					erased = reply.Erased
 				}
@@ -66,10 +64,13 @@ func (s *Service) serveFind(ctx context.Context, _ *vault.Identity, past *api.Pa
 	state, release := s.Log.Snapshot()
 	defer release()
 	cell := s.Peers.Self().CellID()
-	if live, _ := catalog.Incarnation(state, cell, line[len(line)-1]); live != nil {
+	live, _ := catalog.Incarnation(state, cell, line[len(line)-1])
+	if live != nil {
 		reply.Backup = live.Listing()
 	}
-	reply.Erased = catalog.ErasedIn(state, cell, line)
+	if live == nil || len(line) > 1 { // a damaged backup may have been erased in favour of the live one
+		reply.Erased = catalog.ErasedIn(state, cell, line)
+	}
 	return reply, nil
 }
 
@@ -104,6 +105,7 @@ func dateText(date int64) string { return time.UnixMilli(date).UTC().Format(time
 // Admit implements gateway.Imports.
 func (s *Service) Admit(ctx context.Context, from *vault.Identity, u *catalog.Upload, past *api.Past) error {
 	origin, err := vault.ID16[vault.BackupID](past.Origin)
+	past.BesideDamaged = false
 	switch {
 	case !from.Has(api.Custodians):
 		return vault.Errorf(vault.Denied, "only an administrator or a compliance officer can date a backup")
@@ -123,7 +125,9 @@ func (s *Service) Admit(ctx context.Context, from *vault.Identity, u *catalog.Up
 	if b, err := s.find(ctx, past.Origin); err != nil {
 		return err
 	} else if b != nil && vault.BackupID(b.Id) != u.ID() {
-		return vault.Errorf(vault.Failed, "it has been imported already, as backup %s", vault.BackupID(b.Id))
+		if err := s.admitBeside(ctx, u, b, past); err != nil {
+			return err
+		}
 	}
 	return vault.NoEffect(cases.ReopenForImport(ctx, s.Peers, &cases.ReopenRequest{Backup: u.Id, Source: u.Source, By: from.Name}))
 }

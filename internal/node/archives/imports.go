@@ -176,6 +176,7 @@ func (s *Service) lockLeft(past *api.Past, today int64) (*api.Span, error) {
 var errAbsent = vault.Errorf(vault.NotFound, "the cluster does not have that backup")
 
 // adopt gives a backup that the cluster has already all that an archive knows to protect it.
+// One that is damaged then counts as absent.
 func (s *Service) adopt(ctx context.Context, from *vault.Identity, request *api.AdoptRequest) (*api.Backup, error) {
 	past := request.Past
 	a, err := s.importing(ctx, from, past)
@@ -198,7 +199,7 @@ func (s *Service) adopt(ctx context.Context, from *vault.Identity, request *api.
 	if err := s.noteLineage(ctx, past); err != nil { // an archive of 0.8.0 may have brought it without that
 		return nil, err
 	}
-	id := vault.BackupID(b.Id)
+	id, isDamaged := vault.BackupID(b.Id), b.Damaged
 	holds, err := courtsHolds(past)
 	if err != nil {
 		return nil, err
@@ -211,7 +212,10 @@ func (s *Service) adopt(ctx context.Context, from *vault.Identity, request *api.
 			return nil, err
 		}
 	}
-	return s.lengthenLock(ctx, from, b, past)
+	if b, err = s.lengthenLock(ctx, from, b, past); err != nil || !isDamaged {
+		return b, err
+	}
+	return nil, cmp.Or(s.checkMayGoBeside(id), errAbsent)
 }
 
 func (s *Service) lengthenLock(ctx context.Context, from *vault.Identity, b *api.Backup, past *api.Past) (*api.Backup, error) {

@@ -28,8 +28,14 @@ func (g *Gateway) terms(ctx context.Context, from *vault.Identity, u *catalog.Up
 	if object != nil && (request.Past.Archive == "" || object.Kind != api.Object_VERSION || object.HasRivals()) {
 		return nil, vault.Errorf(vault.Invalid, "of objects, only an archive's versions can be dated")
 	}
-	if err := g.Imports.Admit(ctx, from, u, request.Past); err != nil || object == nil {
+	if err := g.Imports.Admit(ctx, from, u, request.Past); err != nil {
 		return nil, err
+	}
+	if request.Past.BesideDamaged { // which has its name
+		request.Once = false
+	}
+	if object == nil {
+		return nil, nil
 	}
 	return g.Objects.TermsOfImport(ctx, u, object)
 }

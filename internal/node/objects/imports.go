@@ -36,6 +36,7 @@ func (s *Service) checkSparesOwn(ctx context.Context, state rsm.Reader, object *
 		return err
 	case current.Unconfirmed:
 		return vault.Errorf(vault.Busy, "backup %s has that name, and is being committed or removed", current.ID())
+	case current.ID().SameOrigin(vault.BackupID(past.Origin)): // it is damaged, and this is its copy
 	case current.Imported == 0 && !current.Follows(past):
 		return vault.Errorf(vault.Failed,
 			"it would overwrite this cluster's own object of that key, backup %s: move that away first", current.ID())

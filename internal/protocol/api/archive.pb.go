@@ -694,9 +694,11 @@ type Past struct {
 	// Level 5, for a redacted copy: the IDs of the backups that it was made from, in any cluster, the first original first.
 	Forebears [][]byte `protobuf:"bytes,10300,rep,name=forebears,proto3" json:"forebears,omitempty"`
 	// The rest is set only in a request: the archive that is being imported, and the date by the client's clock.
-	Archive       string `protobuf:"bytes,26,opt,name=archive,proto3" json:"archive,omitempty"`
-	Round         uint32 `protobuf:"varint,27,opt,name=round,proto3" json:"round,omitempty"`
-	AskedAt       int64  `protobuf:"varint,28,opt,name=asked_at,json=askedAt,proto3" json:"asked_at,omitempty"`
+	Archive string `protobuf:"bytes,26,opt,name=archive,proto3" json:"archive,omitempty"`
+	Round   uint32 `protobuf:"varint,27,opt,name=round,proto3" json:"round,omitempty"`
+	AskedAt int64  `protobuf:"varint,28,opt,name=asked_at,json=askedAt,proto3" json:"asked_at,omitempty"`
+	// Level 5, set only by the node that admits it: the cluster has this backup, but damaged.
+	BesideDamaged bool `protobuf:"varint,10301,opt,name=beside_damaged,json=besideDamaged,proto3" json:"beside_damaged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -925,6 +927,13 @@ func (x *Past) GetAskedAt() int64 {
 		return x.AskedAt
 	}
 	return 0
+}
+
+func (x *Past) GetBesideDamaged() bool {
+	if x != nil {
+		return x.BesideDamaged
+	}
+	return false
 }
 
 // AdoptRequest asks for the backup of an origin, in any cell, and gives it what it lacks of a past's lock and holds.
@@ -1201,7 +1210,7 @@ const file_internal_protocol_api_archive_proto_rawDesc = "" +
 	"\x05round\x18\x02 \x01(\rR\x05round\x12\x18\n" +
 	"\abackups\x18\x03 \x03(\fR\abackups\">\n" +
 	"\x11ArchiveHoldsReply\x12)\n" +
-	"\x05pasts\x18\x01 \x03(\v2\x13.lockvault.api.PastR\x05pasts\"\xf4\x06\n" +
+	"\x05pasts\x18\x01 \x03(\v2\x13.lockvault.api.PastR\x05pasts\"\x9c\a\n" +
 	"\x04Past\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\fR\x06origin\x12\x18\n" +
 	"\acreated\x18\x02 \x01(\x03R\acreated\x12\x16\n" +
@@ -1236,7 +1245,8 @@ const file_internal_protocol_api_archive_proto_rawDesc = "" +
 	"\tforebears\x18\xbcP \x03(\fR\tforebears\x12\x18\n" +
 	"\aarchive\x18\x1a \x01(\tR\aarchive\x12\x14\n" +
 	"\x05round\x18\x1b \x01(\rR\x05round\x12\x19\n" +
-	"\basked_at\x18\x1c \x01(\x03R\aaskedAt\"O\n" +
+	"\basked_at\x18\x1c \x01(\x03R\aaskedAt\x12&\n" +
+	"\x0ebeside_damaged\x18\xbdP \x01(\bR\rbesideDamaged\"O\n" +
 	"\fAdoptRequest\x12'\n" +
 	"\x04past\x18\x01 \x01(\v2\x13.lockvault.api.PastR\x04past\x12\x16\n" +
 	"\x06backup\x18\x02 \x01(\fR\x06backup\"T\n" +

@@ -253,6 +253,7 @@ func (m *Past) CloneVT() *Past {
 	r.Archive = m.Archive
 	r.Round = m.Round
 	r.AskedAt = m.AskedAt
+	r.BesideDamaged = m.BesideDamaged
 	if rhs := m.Origin; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -926,6 +927,20 @@ func (m *Past) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BesideDamaged {
+		i--
+		if m.BesideDamaged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x83
+		i--
+		dAtA[i] = 0xe8
 	}
 	if len(m.Forebears) > 0 {
 		for iNdEx := len(m.Forebears) - 1; iNdEx >= 0; iNdEx-- {
@@ -1701,6 +1716,9 @@ func (m *Past) SizeVT() (n int) {
 			l = len(b)
 			n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.BesideDamaged {
+		n += 4
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3880,6 +3898,26 @@ func (m *Past) UnmarshalVT(dAtA []byte) error {
 			m.Forebears = append(m.Forebears, make([]byte, postIndex-iNdEx))
 			copy(m.Forebears[len(m.Forebears)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 10301:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BesideDamaged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BesideDamaged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6496,6 +6534,26 @@ func (m *Past) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Forebears = append(m.Forebears, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 10301:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BesideDamaged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BesideDamaged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

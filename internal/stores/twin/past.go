@@ -23,6 +23,7 @@ func (s *Service) recordPast(ctx context.Context, u *catalog.Upload, today int64
 	if !fromArchive {
 		return commit, nil
 	}
+	commit.BesideDamaged = past.BesideDamaged
 	if b.Resume(past); b.Lock != nil {
 		b.LockedBy = u.By
 	}

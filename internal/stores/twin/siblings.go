@@ -1,0 +1,41 @@
+package twin
+
+import (
+	"context"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+)
+
+// A damaged backup that has been imported again is two backups of the same files (R31), and no receipt may be signed
+// for one while the other restores. The erasure or redaction of the copy erases the damaged one first. That of the
+// damaged one is refused, since one who clears damage away must not lose the copy by it.
+
+// eraseSiblings sees to that. Unless it reports that the request is ready, the step is over.
+func (r request) eraseSiblings(ctx context.Context, in *catalog.Intent, b *catalog.Backup) (ready bool, _ error) {
+	overwrites := b.Object != nil && !b.Object.Versioned // such a copy has hidden the damaged one for good
+	if in.Action != catalog.Action_ERASE || r.Overwritten || overwrites {
+		return true, nil
+	}
+	siblings := view(r.Service, func(state rsm.Reader) []*catalog.Backup { return b.Siblings(state) })
+	for _, other := range siblings {
+		if other.Order > b.Order {
+			return false, r.refuse(ctx, in, catalog.Refused(vault.Locked,
+				"backup %s has been imported again as %s, which has its files: erase that to erase both", r.id, other.ID()))
+		}
+	}
+	for _, other := range siblings {
+		erasure := &catalog.Intent{Action: catalog.Action_ERASE, By: in.By}
+		reply, err := r.ChangeAtHome(ctx, other.ID(), &Change{Id: other.Id, Intent: erasure, Overwritten: true})
+		switch refused := vault.Kind(reply.GetRefused()); {
+		case vault.KindOf(err) == vault.NotFound || refused == vault.NotFound:
+		case err != nil:
+			return false, r.refuseOnceImpatient(ctx, in, err)
+		case refused != 0:
+			return false, r.refuse(ctx, in, catalog.Refused(refused,
+				"backup %s is a copy of a damaged one, which must go with it: %s", r.id, reply.Reason))
+		}
+	}
+	return true, nil
+}
