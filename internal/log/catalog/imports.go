@@ -160,7 +160,8 @@ func (b *Backup) Past(r rsm.Reader, today int64, lockLeft time.Duration) *api.Pa
 func (b *Backup) Backdate(p *api.Past) {
 	b.Imported, b.Created = b.Created, min(p.Created, b.Created)
 	b.Order = orderAt(b.Created)
-	if p.Order > b.Order && p.Order-b.Order < aheadSpan { // it tells apart the backups of one millisecond
+	// An archive's order outranks the dates, which go back where its cluster's clocks were put right.
+	if p.Archive != "" && p.Order != 0 && p.Order < orderAt(b.Imported+mostLeeway) {
 		b.Order = p.Order
 	}
 	b.Timing, b.ShrunkFrom = nil, nil

@@ -96,15 +96,22 @@ func (c *Committer) Compare(ctx context.Context, b *Candidate, sound tree.Survey
 	}
 	b.identity = c.identify(b, now)
 	b.filters = c.Keys.Filters(source, b.Manifest, now)
-	if b.Once || b.Manifest.Object != nil || b.Past != nil {
+	if b.Once || b.Manifest.Object != nil {
 		return nil
 	}
-	b.filters = c.Comparer.JoinedFilters(ctx, source, b.identity.Line(b.filters), b.Manifest, b.AllowEmpty)
-	b.compared, err = c.Comparer.Compare(ctx, compare.Newcomer{
+	if b.Past == nil {
+		b.filters = c.Comparer.JoinedFilters(ctx, source, b.identity.Line(b.filters), b.Manifest, b.AllowEmpty)
+	}
+	newcomer := compare.Newcomer{
 		Surveyed: sound, Source: source, Line: b.identity.Line(b.filters), Manifest: b.Manifest,
 		Deserted: b.Deserted, Incomplete: b.Incomplete, Size: catalog.Amount{Bytes: b.Summary.LogicalBytes, Files: b.Summary.Files},
 		Parent: compare.Parent{ID: b.Upload.Parent, Refs: b.ParentRefs, Root: b.ParentRoot},
-	})
+	}
+	if b.Past != nil {
+		c.Comparer.Retag(ctx, newcomer, b.Past)
+		return nil
+	}
+	b.compared, err = c.Comparer.Compare(ctx, newcomer)
 	return err
 }
 
