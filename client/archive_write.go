@@ -212,13 +212,14 @@ func (w *writing) chooseAmongListed(ctx context.Context, isFirst bool) error {
 			return err
 		}
 		isHeld := slices.ContainsFunc(l.archives, func(h *api.Hold) bool { return h.Archive == w.record.Name && h.Round == w.record.Round })
+		unfit := w.whyUnfit(l, isHeld)
 		switch hasJob := !w.record.All && !l.Independent; {
 		case !policy.Matches(w.record.Sources, l.Source) || settled && !isHeld:
 			continue
-		case l.Damaged && isFirst:
-			w.LeftOut = append(w.LeftOut, LeftOut{l.ID, l.Source, "it is damaged"})
+		case unfit != "" && isFirst:
+			w.LeftOut = append(w.LeftOut, LeftOut{l.ID, l.Source, unfit})
 			continue
-		case l.Damaged:
+		case unfit != "":
 			continue
 		case hasJob:
 			jobs[l.Source] = cmp.Or(jobs[l.Source], new(Lines))
@@ -248,6 +249,20 @@ func (w *writing) chooseAmongListed(ctx context.Context, isFirst bool) error {
 		}
 	}
 	return w.flush(ctx)
+}
+
+// whyUnfit says why a backup of its sources does not go into the archive, or nothing. isHeld is by this archive.
+func (w *writing) whyUnfit(l *Listing, isHeld bool) string {
+	// Otherwise archives that overlap would hand an overwritten object on for ever. Its keep ends as it is hidden.
+	began, archives := dateOf(w.record.Created), len(l.Archives())
+	isOver := !l.KeepUntil.IsZero() && l.KeepUntil.Before(began) && l.LockedUntil.Before(began)
+	switch {
+	case l.Damaged:
+		return "it is damaged"
+	case isOver && !isHeld && archives > 0 && archives == len(l.Holds):
+		return "it has expired or been overwritten, and only another archive keeps it"
+	}
+	return ""
 }
 
 func (w *writing) listRequest() *api.ListRequest {

@@ -196,8 +196,9 @@ func surelyFound(ctx context.Context, c *client.Client, of *client.Case) (*clien
 }
 
 func findingStatus(f *client.Finding) string {
+	onlyArchived := len(f.Backup.Holds) == len(f.Backup.Archives())
 	switch {
-	case len(f.Backup.Holds) > 0:
+	case len(f.Backup.Holds) > 0 && (!onlyArchived || !f.Backup.LockedUntil.After(time.Now())):
 		return "held"
 	case f.Protected != "":
 		return "locked"
@@ -264,7 +265,9 @@ func (a *app) showCase(ctx context.Context, c *client.Client, of *client.Case) e
 	}{caseAsJSON(of), shownPaths(of.Paths), shownPaths(of.OtherNames), shownPaths(of.NotTheirs), []findingJSON{}, []string{}}
 	var rows [][]string
 	for _, f := range found {
-		out.Archives = slices.Compact(slices.Sorted(slices.Values(append(out.Archives, f.Backup.Archives()...))))
+		if findingStatus(f) == "held" {
+			out.Archives = slices.Compact(slices.Sorted(slices.Values(append(out.Archives, f.Backup.Archives()...))))
+		}
 		why := strings.TrimSpace(f.Protected + " " + f.Unreadable)
 		out.Backups = append(out.Backups, findingJSON{listingAsJSON(f.Backup), findingStatus(f), why, shownPaths(f.Lookalikes)})
 		rows = append(rows, []string{f.Backup.ID.String(), human.Time(f.Backup.Created), findingStatus(f), human.Time(f.Backup.LockedUntil), f.Backup.Source})

@@ -294,7 +294,7 @@ func (s *service) reviewShare(ctx context.Context, _ *vault.Identity, request *S
 		}
 		switch {
 		case f.OnlyLinks:
-		case len(f.Backup.Holds) > 0:
+		case s.isHeld(f.Backup.Holds, f.Backup.LockedUntil):
 			share.Held++
 		case f.Protected != "" && f.Backup.LockedUntil != 0:
 			share.add(&Share{Locked: 1, FirstLockEnds: f.Backup.LockedUntil})

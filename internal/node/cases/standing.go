@@ -219,7 +219,7 @@ func (s *service) judge(holders map[vault.BackupID]holderState) *Share {
 	for id, how := range holders {
 		switch b := catalog.GetBackup(state, id); {
 		case b == nil || how == keptMarker:
-		case len(holds.Listing(b).Holds) > 0:
+		case s.isHeld(holds.Listing(b).Holds, max(b.Lock.GetUntil(), owed(b))):
 			share.add(&Share{Held: 1, Archives: archivesOf(b)})
 		case b.Lock != nil || owed(b) != 0:
 			share.add(&Share{Locked: 1, FirstLockEnds: max(b.Lock.GetUntil(), owed(b))})
