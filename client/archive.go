@@ -122,13 +122,8 @@ func (c *Client) changeArchive(ctx context.Context, method wire.Method[api.Archi
 	return reply, err
 }
 
-// midway keeps the failure of a writing or an import from saying that nothing has changed.
-func midway(err error) error {
-	if vault.Transient(err) || KindOf(err) == NotFound || KindOf(err) == vault.Stale {
-		return vault.Rekind(Unknown, err)
-	}
-	return err
-}
+// midway keeps the failure of a writing or an import that has begun from saying that nothing has changed.
+func midway(err error) error { return vault.Rekind(Unknown, err) }
 
 // archiveCall is for the calls about an archive's backups, which may be repeated.
 var archiveCall = remote.RetryPolicy{Patience: changePatience, OnceReached: remote.ElectionPatience, NoEffect: true}

@@ -63,8 +63,8 @@ type importing struct {
 
 // ImportArchive adds an archive's backups to the cluster, with their dates, their holds and what is left of their locks, and
 // holds them until the archive is retired here. One that the cluster has already only gains what it lacks of those.
-// If some are refused, the rest are still imported, and the result comes with the error: of kind Locked for one that was erased here.
-// After any other error the same call resumes.
+// If some are refused, the rest are still imported, and the result comes with an error. That is of kind Locked if all of
+// those were erased here, and otherwise Incomplete, or Failed if none is in the cluster. After Unknown the same call resumes.
 func (c *Client) ImportArchive(ctx context.Context, from *ArchiveFolder, options ImportOptions) (_ *ImportedArchive, failure error) {
 	defer giveKind(&failure)
 	ctx, done := c.untilClosed(ctx)
@@ -85,10 +85,22 @@ func (c *Client) ImportArchive(ctx context.Context, from *ArchiveFolder, options
 	if err != nil {
 		return nil, fmt.Errorf("%w; the import of archive %q is unfinished: repeat the command", midway(err), name)
 	}
-	if i.Archive = archiveOf(begun.Archive); i.firstRefusal != nil {
-		return &i.ImportedArchive, fmt.Errorf("%d of the archive's %d backups are in the cluster: %w", len(i.Added)+len(i.Present), from.Backups, i.firstRefusal)
+	i.Archive = archiveOf(begun.Archive)
+	return &i.ImportedArchive, i.outcome(from.Backups)
+}
+
+// outcome returns the error of an import that has come to its end, if it has refused anything.
+func (i *importing) outcome(total uint64) error {
+	kind, done := Incomplete, len(i.Added)+len(i.Present)
+	switch {
+	case i.firstRefusal == nil:
+		return nil
+	case KindOf(i.firstRefusal) == Locked:
+		kind = Locked
+	case done == 0:
+		kind = Failed
 	}
-	return &i.ImportedArchive, nil
+	return vault.Errorf(kind, "%d of the archive's %d backups are in the cluster: %v", done, total, i.firstRefusal.Error())
 }
 
 // run imports each source's backups in their order, so that a policy sees them come as their first cluster did.
@@ -127,17 +139,17 @@ func (i *importing) run(ctx context.Context) error {
 func (i *importing) importOne(ctx context.Context, e *archive.Entry) error {
 	past := e.Past.CloneVT()
 	past.Archive, past.Round, past.AskedAt = i.begun.Archive.Name, i.begun.Archive.Round, time.Now().UnixMilli()
-	id, err := i.adopt(ctx, past, nil)
+	b, err := i.adopt(ctx, past, nil)
 	added := false
 	if KindOf(err) == NotFound {
-		id, added, err = i.add(ctx, e, past)
+		b, added, err = i.add(ctx, e, past)
 	}
 	if err == nil && e.Flagged {
 		err = (&imageFlags{client: i.Client, source: past.Source}).add(ctx, e.Manifest.Image.GetChain())
 	}
 	switch kind := KindOf(err); {
 	case err == nil:
-		i.note(e, id, added)
+		i.note(e, b, added)
 	case ctx.Err() == nil && (kind == Locked || kind == Damaged || kind == Invalid || kind == Failed):
 		i.refuse(e, err)
 	default:
@@ -146,25 +158,25 @@ func (i *importing) importOne(ctx context.Context, e *archive.Entry) error {
 	return nil
 }
 
-func (i *importing) adopt(ctx context.Context, past *api.Past, saved []byte) (BackupID, error) {
+func (i *importing) adopt(ctx context.Context, past *api.Past, saved []byte) (*api.Backup, error) {
 	b, err := api.Adopt.Call(ctx, i.anywhere(0).With(archiveCall), &api.AdoptRequest{Past: past, Backup: saved})
-	if err != nil {
-		return BackupID{}, err
+	if err == nil {
+		_, err = vault.ID16[BackupID](b.Id)
 	}
-	return vault.ID16[BackupID](b.Id)
+	return b, err
 }
 
-func (i *importing) add(ctx context.Context, e *archive.Entry, past *api.Past) (_ BackupID, added bool, _ error) {
+func (i *importing) add(ctx context.Context, e *archive.Entry, past *api.Past) (_ *api.Backup, added bool, _ error) {
 	s, err := i.reader.Snapshot(ctx, e)
 	if err != nil {
-		return BackupID{}, false, err
+		return nil, false, err
 	}
 	defer s.Close()
 	copied := &backup.Copy{From: s, Manifest: e.Manifest.CloneVT()}
 	if object := copied.Manifest.Object; object != nil {
 		at := slices.IndexFunc(i.begun.Buckets, func(b *api.Bucket) bool { return b.Source() == past.Source })
 		if at < 0 {
-			return BackupID{}, false, vault.Errorf(Failed, "neither the archive nor the cluster has its bucket")
+			return nil, false, vault.Errorf(Failed, "neither the archive nor the cluster has its bucket")
 		}
 		copied.Cell, object.Condition, object.Upload = new(vault.CellID(i.begun.Buckets[at].Cell)), nil, nil
 	}
@@ -174,29 +186,34 @@ func (i *importing) add(ctx context.Context, e *archive.Entry, past *api.Past) (
 	})
 	switch {
 	case KindOf(err) == Failed: // an earlier try's commit may have been under way
-		if id, absent := i.adopt(ctx, past, nil); absent == nil {
-			return id, false, nil
+		if b, absent := i.adopt(ctx, past, nil); absent == nil {
+			return b, false, nil
 		}
-		return BackupID{}, false, err
+		return nil, false, err
 	case err != nil:
-		return BackupID{}, false, err
+		return nil, false, err
 	case made.AlreadySaved:
-		id, err := i.adopt(ctx, past, made.ID[:])
-		return id, false, err
+		b, err := i.adopt(ctx, past, made.ID[:])
+		return b, false, err
 	}
-	return made.ID, true, nil
+	return &api.Backup{Id: made.ID[:]}, true, nil
 }
 
-func (i *importing) note(e *archive.Entry, id BackupID, added bool) {
+func (i *importing) note(e *archive.Entry, b *api.Backup, added bool) {
 	i.mu.Lock()
 	defer i.mu.Unlock()
+	id := BackupID(b.Id)
 	if added {
 		i.Added = append(i.Added, ImportedBackup{e.ID(), id})
 	} else {
 		i.Present = append(i.Present, ImportedBackup{e.ID(), id})
 	}
+	// This goes by what the cluster has, since an earlier run may have added the backup and said nothing.
 	for _, hold := range e.Past.Holds {
-		if added && hold.Archive != "" && hold.Archive != i.reader.Seal.Archive.Name && !slices.Contains(i.Others, hold.Archive) {
+		isOther := hold.Archive != "" && hold.Archive != i.reader.Seal.Archive.Name
+		isWriter := id == e.ID() // which knows of all its archives
+		isHeld := slices.ContainsFunc(b.Holds, func(own *api.Hold) bool { return own.Archive == hold.Archive })
+		if isOther && !isWriter && !isHeld && !slices.Contains(i.Others, hold.Archive) {
 			i.Others = append(i.Others, hold.Archive)
 		}
 	}

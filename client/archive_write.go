@@ -104,7 +104,7 @@ func (c *Client) WriteArchive(ctx context.Context, name, dir string, options Arc
 		return nil, vault.Errorf(Failed, "archive %q has been written already: choose another name, or retire that one", name)
 	}
 	if w.writer, err = archive.NewWriter(dir, w.record.Id, options.Recipient); err != nil {
-		return nil, withKind(err)
+		return nil, errUnfinished(name, err)
 	}
 	defer w.writer.Close()
 	w.writer.Chunks, w.writer.Secret, w.writer.Progress = c.chunksOf, c.config.DedupSecret[:], options.Progress
@@ -112,10 +112,14 @@ func (c *Client) WriteArchive(ctx context.Context, name, dir string, options Arc
 	if err := w.run(ctx); KindOf(err) == Locked { // no hold stands for these files, so they must not stay
 		return nil, errors.Join(fmt.Errorf("%w, so what was written here has been removed", err), w.writer.Discard())
 	} else if err != nil {
-		return nil, fmt.Errorf(`%w; archive %q is unfinished and may hold backups: repeat the command, or retire it`, midway(withKind(err)), name)
+		return nil, errUnfinished(name, err)
 	}
 	w.Archive, w.Untidy = archiveOf(w.record), w.writer.Tidy()
 	return &w.WrittenArchive, nil
+}
+
+func errUnfinished(name string, err error) error {
+	return fmt.Errorf(`%w; archive %q is unfinished and may hold backups: repeat the command, or retire it`, midway(err), name)
 }
 
 // checkOwner refuses the folder of another unfinished archive, before the cluster records this one.

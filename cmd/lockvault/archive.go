@@ -148,13 +148,16 @@ func (a *app) showImport(ctx context.Context, c *client.Client, imported *client
 	for _, other := range imported.Others {
 		a.note("archive %s had copies of these backups too: import it as well, or this cluster may acknowledge an erasure that it survives", human.Name(other))
 	}
-	ids, added := []client.BackupID{}, map[client.BackupID]bool{}
+	ids, inCluster := []client.BackupID{}, map[client.BackupID]bool{}
 	for _, b := range imported.Added {
-		ids, added[b.ID] = append(ids, b.ID), true
+		ids, inCluster[b.ID] = append(ids, b.ID), true
+	}
+	for _, b := range imported.Present { // an interrupted run may have added it
+		inCluster[b.ID] = true
 	}
 	cases := []string{}
-	if len(added) > 0 {
-		cases = a.casesAwaiting(ctx, c, func(id client.BackupID) bool { return added[id] })
+	if len(inCluster) > 0 {
+		cases = a.casesAwaiting(ctx, c, func(id client.BackupID) bool { return inCluster[id] })
 	}
 	a.printDone(map[string]any{
 		"name": imported.Name, "digest": imported.Digest, "backups": ids, "added": orEmpty(imported.Added),

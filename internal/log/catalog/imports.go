@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"fmt"
 	"iter"
 	"slices"
 	"time"
@@ -209,3 +210,23 @@ func LockLeftOf(p *api.Past, today int64) *api.Span {
 
 // Follows reports whether b is sure to be listed after a backup that is imported with a past.
 func (b *Backup) Follows(p *api.Past) bool { return b.Order > max(p.Order, orderAt(p.Created)) }
+
+// ImportEvent returns the audit entry for b's import.
+func (b *Backup) ImportEvent(by *ImportedBy) *Event {
+	created := time.UnixMilli(b.Created).UTC().Format(time.RFC3339Nano)
+	event := &Event{Action: "taken", By: by.Name, Backup: b.Id, Source: b.Source, Detail: "dated " + created}
+	if by.Archive != "" {
+		event.Action, event.Detail = "import", fmt.Sprintf("%s, from archive %.64s", event.Detail, by.Archive)
+	}
+	return event
+}
+
+// auditImport logs that entry with the commit, so that no death of the importer comes between them.
+func (m *machine) auditImport(b *Backup) {
+	if b.ImportedBy == nil {
+		return
+	}
+	event := b.ImportEvent(b.ImportedBy)
+	event.Date, event.Request = b.Imported, append(number(uint64(b.Imported)), number(0)...) // no intent has that number
+	m.auditDone(b.ID(), event)
+}

@@ -175,11 +175,8 @@ func (s *Service) Admitted(ctx context.Context, from *vault.Identity, id vault.B
 		reopen := &cases.ReopenRequest{Backup: b.Id, Source: b.Source, By: from.Name, Removed: b.Imported}
 		err = cases.ReopenForImport(ctx, s.Peers, reopen)
 	}
-	if err == nil {
-		event := &catalog.Event{Action: "taken", By: from.Name, Backup: b.Id, Source: b.Source, Detail: "dated " + dateText(b.Created)}
-		if past.Archive != "" {
-			event.Action, event.Detail = "import", fmt.Sprintf("%s, from archive %.64s", event.Detail, past.Archive)
-		}
+	if err == nil && b.ImportedBy == nil { // below level 5, the commit has no entry of its own
+		event := b.ImportEvent(&catalog.ImportedBy{Name: from.Name, Archive: past.Archive})
 		err = s.Twin.Note(ctx, escrow.KeyOf("import"+string(b.Id), 0), event)
 	}
 	if err != nil {

@@ -35,7 +35,7 @@ func (s *Service) register(ctx context.Context, from *vault.Identity, asked *api
 	}
 	for _, hold := range asked.SourceHolds {
 		if err := s.holdSources(ctx, reply.Archive, hold); err != nil {
-			return nil, err
+			return nil, vault.Rekind(vault.Unknown, err) // the import has begun
 		}
 	}
 	reply.Buckets, err = s.bucketsOf(ctx, reply.Archive)
