@@ -161,7 +161,7 @@ func (w *writing) run(ctx context.Context) error {
 	if err != nil {
 		return cmp.Or(w.checkNotRetired(ctx), err)
 	}
-	for _, file := range w.writer.Index.Data {
+	for _, file := range slices.Concat(w.writer.Index.Data, w.writer.Index.Trees) {
 		w.Bytes += file.Size
 	}
 	written := &api.Archive{Name: w.record.Name, Round: w.record.Round, Digest: digest, Backups: uint64(len(w.IDs))}

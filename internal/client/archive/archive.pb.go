@@ -81,9 +81,11 @@ type Index struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Catalogs []*CatalogFile         `protobuf:"bytes,1,rep,name=catalogs,proto3" json:"catalogs,omitempty"`
 	// In the order of their refs.
-	Data          []*DataFile   `protobuf:"bytes,2,rep,name=data,proto3" json:"data,omitempty"`
-	Buckets       []*api.Bucket `protobuf:"bytes,3,rep,name=buckets,proto3" json:"buckets,omitempty"`
-	SourceHolds   []*api.Hold   `protobuf:"bytes,4,rep,name=source_holds,json=sourceHolds,proto3" json:"source_holds,omitempty"`
+	Data        []*DataFile   `protobuf:"bytes,2,rep,name=data,proto3" json:"data,omitempty"`
+	Buckets     []*api.Bucket `protobuf:"bytes,3,rep,name=buckets,proto3" json:"buckets,omitempty"`
+	SourceHolds []*api.Hold   `protobuf:"bytes,4,rep,name=source_holds,json=sourceHolds,proto3" json:"source_holds,omitempty"`
+	// A second copy of the trees' nodes, in files of the same form as data. Archives of 0.8.0 have none.
+	Trees         []*DataFile `protobuf:"bytes,10300,rep,name=trees,proto3" json:"trees,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -142,6 +144,13 @@ func (x *Index) GetBuckets() []*api.Bucket {
 func (x *Index) GetSourceHolds() []*api.Hold {
 	if x != nil {
 		return x.SourceHolds
+	}
+	return nil
+}
+
+func (x *Index) GetTrees() []*DataFile {
+	if x != nil {
+		return x.Trees
 	}
 	return nil
 }
@@ -470,12 +479,13 @@ const file_internal_client_archive_archive_proto_rawDesc = "" +
 	"%internal/client/archive/archive.proto\x12\x11lockvault.archive\x1a#internal/protocol/api/archive.proto\x1a\"internal/protocol/api/backup.proto\x1a#internal/protocol/api/buckets.proto\"S\n" +
 	"\vSignedIndex\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\fR\x05index\x12.\n" +
-	"\x04seal\x18\x02 \x01(\v2\x1a.lockvault.api.ArchiveSealR\x04seal\"\xdd\x01\n" +
+	"\x04seal\x18\x02 \x01(\v2\x1a.lockvault.api.ArchiveSealR\x04seal\"\x91\x02\n" +
 	"\x05Index\x12:\n" +
 	"\bcatalogs\x18\x01 \x03(\v2\x1e.lockvault.archive.CatalogFileR\bcatalogs\x12/\n" +
 	"\x04data\x18\x02 \x03(\v2\x1b.lockvault.archive.DataFileR\x04data\x12/\n" +
 	"\abuckets\x18\x03 \x03(\v2\x15.lockvault.api.BucketR\abuckets\x126\n" +
-	"\fsource_holds\x18\x04 \x03(\v2\x13.lockvault.api.HoldR\vsourceHolds\"%\n" +
+	"\fsource_holds\x18\x04 \x03(\v2\x13.lockvault.api.HoldR\vsourceHolds\x122\n" +
+	"\x05trees\x18\xbcP \x03(\v2\x1b.lockvault.archive.DataFileR\x05trees\"%\n" +
 	"\vCatalogFile\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\"x\n" +
 	"\bDataFile\x12\x14\n" +
@@ -531,15 +541,16 @@ var file_internal_client_archive_archive_proto_depIdxs = []int32{
 	3,  // 2: lockvault.archive.Index.data:type_name -> lockvault.archive.DataFile
 	8,  // 3: lockvault.archive.Index.buckets:type_name -> lockvault.api.Bucket
 	9,  // 4: lockvault.archive.Index.source_holds:type_name -> lockvault.api.Hold
-	5,  // 5: lockvault.archive.Catalog.entries:type_name -> lockvault.archive.Entry
-	10, // 6: lockvault.archive.Entry.past:type_name -> lockvault.api.Past
-	11, // 7: lockvault.archive.Entry.manifest:type_name -> lockvault.api.Manifest
-	3,  // 8: lockvault.archive.Progress.file:type_name -> lockvault.archive.DataFile
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	3,  // 5: lockvault.archive.Index.trees:type_name -> lockvault.archive.DataFile
+	5,  // 6: lockvault.archive.Catalog.entries:type_name -> lockvault.archive.Entry
+	10, // 7: lockvault.archive.Entry.past:type_name -> lockvault.api.Past
+	11, // 8: lockvault.archive.Entry.manifest:type_name -> lockvault.api.Manifest
+	3,  // 9: lockvault.archive.Progress.file:type_name -> lockvault.archive.DataFile
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_client_archive_archive_proto_init() }

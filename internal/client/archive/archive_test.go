@@ -168,7 +168,7 @@ func TestR31_DamageIsNamedAndSparesTheOtherBackups(t *testing.T) {
 	recipient, key := newKeys(t)
 	c, sound, foreign := newCluster(t, 1), t.TempDir(), t.TempDir()
 	require.NoError(t, c.write(t, sound, recipient))
-	require.EqualValues(t, len(c.sealed), c.read.Load(), "each chunk is copied once")
+	require.EqualValues(t, len(c.sealed)+backupCount, c.read.Load(), "each chunk is copied once, and each root twice")
 	require.NoError(t, newCluster(t, 2).write(t, foreign, recipient))
 	names, err := os.ReadDir(sound)
 	require.NoError(t, err)
@@ -211,7 +211,8 @@ func TestR31_DamageIsNamedAndSparesTheOtherBackups(t *testing.T) {
 			require.Contains(t, found.Problems[0], name, how)
 			require.Equal(t, c.unreadable(t, r), found.Damaged, "%s %s", name, how)
 			require.Less(t, len(found.Damaged), backupCount, "%s %s", name, how)
-			require.Equal(t, name[0] == 'd', len(found.Damaged) > 0, "%s %s", name, how)
+			hasFileData := name[0] == 'd' && name != dataName(len(r.Index.Data)-1) // the last has only a tree's root
+			require.Equal(t, hasFileData, len(found.Damaged) > 0, "%s %s", name, how)
 			r.Close()
 			require.NoError(t, os.WriteFile(path, was, 0o600))
 		}
@@ -242,7 +243,7 @@ func TestR31_ASecondTryKeepsTheFilesThatAreWhole(t *testing.T) {
 	require.ErrorIs(t, c.write(t, dir, recipient), vault.Damaged)
 	kept, keptChunks := map[string][]byte{}, 0
 	for n := range 10 {
-		if raw, err := os.ReadFile(filepath.Join(dir, workFolder, progressName(n))); err == nil {
+		if raw, err := os.ReadFile(filepath.Join(dir, workFolder, naming(dataName).ofProgress(n))); err == nil {
 			noted := new(Progress)
 			require.NoError(t, noted.UnmarshalVT(raw))
 			kept[dataName(n)], keptChunks = read(t, dir, dataName(n)), keptChunks+int(noted.File.Chunks)
@@ -253,7 +254,7 @@ func TestR31_ASecondTryKeepsTheFilesThatAreWhole(t *testing.T) {
 	c.lost = vault.Ref{}
 	require.NoError(t, c.write(t, dir, recipient))
 	require.GreaterOrEqual(t, keptChunks, 3*len(kept)-2, "only the last file has fewer than three")
-	require.Equal(t, len(c.sealed)-keptChunks, int(c.read.Load()))
+	require.Equal(t, len(c.sealed)+backupCount-keptChunks, int(c.read.Load()))
 	for name, was := range kept {
 		require.Equal(t, was, read(t, dir, name))
 	}

@@ -47,21 +47,21 @@ func (w *Writer) fileBytes(n int) int {
 // copier writes the data files.
 type copier struct {
 	*Writer
+	name    naming
 	readers *lru.Cache[vault.BackupID, *fetch.Reader]
 	ahead   int // for each lane
 
 	mu    sync.Mutex // guards the rest, and Progress
 	files []*DataFile
-	done  uint64
 }
 
-func (w *Writer) writeData(ctx context.Context) ([]*DataFile, error) {
+func (w *Writer) writeData(ctx context.Context, wanted *sorter, name naming) ([]*DataFile, error) {
 	readers, err := lru.New[vault.BackupID, *fetch.Reader](keptReaders)
 	if err != nil {
 		return nil, err
 	}
 	laneCount := min(runtime.GOMAXPROCS(0)+1, maxLanes)
-	c := &copier{Writer: w, readers: readers, ahead: batchesAhead / laneCount}
+	c := &copier{Writer: w, name: name, readers: readers, ahead: batchesAhead / laneCount}
 	lanes, ctx := errgroup.WithContext(ctx)
 	lanes.SetLimit(laneCount)
 	var plan []want
@@ -71,7 +71,7 @@ func (w *Writer) writeData(ctx context.Context) ([]*DataFile, error) {
 		plan, size, files = nil, 0, files+1
 		lanes.Go(func() error { return c.writeFile(ctx, n, wants) })
 	}
-	for next, unread := range w.sorter.all() {
+	for next, unread := range wanted.all() {
 		if err = unread; files == maxDataFiles {
 			err = vault.Errorf(vault.Failed, "an archive can have %d data files: choose fewer sources", maxDataFiles)
 		}
@@ -119,12 +119,12 @@ func (c *copier) writeFile(ctx context.Context, n int, wants []want) error {
 func (c *copier) count(plainBytes int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.done += uint64(plainBytes); c.Progress != nil {
-		c.Progress(c.done)
+	if c.copied += uint64(plainBytes); c.Progress != nil {
+		c.Progress(c.copied)
 	}
 }
 
-func progressName(n int) string { return dataName(n) + ".done" }
+func (name naming) ofProgress(n int) string { return name(n) + ".done" }
 
 func (c *copier) tag(n int, p *Progress) []byte {
 	mac := hmac.New(sha256.New, c.Secret)
@@ -136,22 +136,22 @@ func (c *copier) tag(n int, p *Progress) []byte {
 // resumed returns what an earlier try has noted of a file with the same chunks, or nil.
 func (c *copier) resumed(n int, plan []byte) *DataFile {
 	noted := new(Progress)
-	raw, err := os.ReadFile(c.aside(progressName(n)))
+	raw, err := os.ReadFile(c.aside(c.name.ofProgress(n)))
 	if err != nil || noted.UnmarshalVT(raw) != nil || !hmac.Equal(noted.Tag, c.tag(n, noted)) || !bytes.Equal(noted.Plan, plan) {
 		return nil
 	}
-	if info, err := os.Stat(filepath.Join(c.dir, dataName(n))); err != nil || uint64(info.Size()) != noted.File.Size {
+	if info, err := os.Stat(filepath.Join(c.dir, c.name(n))); err != nil || uint64(info.Size()) != noted.File.Size {
 		return nil
 	}
 	return noted.File
 }
 
 func (c *copier) fill(ctx context.Context, n int, wants []want, progress *Progress) error {
-	if err := os.RemoveAll(c.aside(progressName(n))); err != nil { // it is of other chunks
+	if err := os.RemoveAll(c.aside(c.name.ofProgress(n))); err != nil { // it is of other chunks
 		return err
 	}
 	table := make([]byte, len(wants)*rowBytes)
-	size, err := c.recipient.sealFile(c.aside(dataName(n)), filepath.Join(c.dir, dataName(n)), func(out io.Writer) error {
+	size, err := c.recipient.sealFile(c.aside(c.name(n)), filepath.Join(c.dir, c.name(n)), func(out io.Writer) error {
 		if err := c.copyChunks(ctx, out, wants, table); err != nil {
 			return err
 		}
@@ -170,7 +170,7 @@ func (c *copier) fill(ctx context.Context, n int, wants []want, progress *Progre
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(c.aside(progressName(n)), raw, 0o600) // if a power cut takes it, the file is only written again
+	return os.WriteFile(c.aside(c.name.ofProgress(n)), raw, 0o600) // if a power cut takes it, the file is only written again
 }
 
 // batch is some of a file's chunks, on their way from the cluster.

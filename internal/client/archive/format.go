@@ -12,6 +12,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"filippo.io/age"
@@ -19,6 +20,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/folder"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/config"
 )
 
 const (
@@ -45,6 +47,12 @@ func catalogNames(n int) [2]string {
 }
 
 func dataName(n int) string { return fmt.Sprintf("data-%06d.age", n+1) }
+
+// One node of a tree may lead to all of a backup's files, so the nodes are among the data and in these files too.
+func treesName(n int) string { return fmt.Sprintf("trees-%06d.age", n+1) }
+
+// naming is dataName or treesName.
+type naming func(n int) string
 
 // Recipient is the public key that an archive is sealed to.
 type Recipient struct {
@@ -84,30 +92,32 @@ func createKeyFile(path string, mode fs.FileMode, text string) error {
 	return errors.Join(err, file.Sync(), file.Close())
 }
 
-func readKeyFile(path string) (string, error) {
+// readKeyFile returns the lines of a key's file without its comments, however an editor or a safe has kept it.
+func readKeyFile(path string) (lines []string, _ error) {
 	file, err := os.Open(path)
 	if err != nil {
-		return "", vault.Errorf(vault.Failed, "read the key: %v", err)
+		return nil, vault.Errorf(vault.Failed, "read the key: %v", err)
 	}
 	defer file.Close()
-	text, err := io.ReadAll(io.LimitReader(file, maxKeyBytes))
-	return string(text), err
-}
-
-// ReadRecipient reads a file with one of age's public keys.
-func ReadRecipient(path string) (*Recipient, error) {
-	text, err := readKeyFile(path)
-	if err != nil {
-		return nil, err
-	}
-	if strings.Contains(text, "AGE-SECRET-KEY-") {
-		return nil, vault.Errorf(vault.Invalid, "%s is a private key, which should not be near the cluster: give the .pub file", path)
-	}
-	var lines []string
+	text, err := config.ReadText(io.LimitReader(file, maxKeyBytes))
 	for line := range strings.Lines(text) {
 		if line = strings.TrimSpace(line); line != "" && !strings.HasPrefix(line, "#") {
 			lines = append(lines, line)
 		}
+	}
+	return lines, err
+}
+
+func isPrivateKey(line string) bool { return strings.Contains(line, "AGE-SECRET-KEY-") }
+
+// ReadRecipient reads a file with one of age's public keys.
+func ReadRecipient(path string) (*Recipient, error) {
+	lines, err := readKeyFile(path)
+	if err != nil {
+		return nil, err
+	}
+	if slices.ContainsFunc(lines, isPrivateKey) {
+		return nil, vault.Errorf(vault.Invalid, "%s is a private key, which should not be near the cluster: give the .pub file", path)
 	}
 	if len(lines) == 1 {
 		//nolint:staticcheck // a hospital may have such a key already
@@ -123,12 +133,15 @@ func ReadRecipient(path string) (*Recipient, error) {
 
 // ReadKey reads a file of age's private keys.
 func ReadKey(path string) (*Key, error) {
-	text, err := readKeyFile(path)
+	lines, err := readKeyFile(path)
 	if err != nil {
 		return nil, err
 	}
-	identities, err := age.ParseIdentities(strings.NewReader(text))
-	if err != nil {
+	identities, err := age.ParseIdentities(strings.NewReader(strings.Join(lines, "\n")))
+	if err != nil && slices.ContainsFunc(lines, isPrivateKey) { // age's own words could quote some of the key
+		return nil, vault.Errorf(vault.Failed,
+			"the private key in %s is mistyped or cut short, or the file has other text that no # marks as a comment", path)
+	} else if err != nil {
 		return nil, vault.Errorf(vault.Failed, `%s holds no private key, such as "lockvault archive keygen" writes`, path)
 	}
 	return &Key{identities}, nil

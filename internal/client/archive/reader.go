@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -23,9 +24,9 @@ type Reader struct {
 	// Cluster is the fingerprint of the authority whose nodes have signed.
 	Cluster string
 
-	dir   string
-	key   *Key
-	shelf *shelf
+	dir     string
+	key     *Key
+	shelves shelves
 }
 
 // Open reads either copy of the index. Close the result.
@@ -45,7 +46,7 @@ func Open(dir string, key *Key) (*Reader, error) {
 		r = found[1] // the first is another archive's
 	}
 	if r != nil {
-		r.shelf = newShelf(dir, key, r.Index.Data)
+		r.shelves = newShelves(dir, key, r.Index)
 		return r, nil
 	}
 	if _, err := os.Stat(filepath.Join(dir, workFolder)); err == nil {
@@ -84,8 +85,12 @@ func (r *Reader) parseIndex(raw []byte) (err error) {
 	if err := r.Index.UnmarshalVTUnsafe(signed.Index); err != nil {
 		return err
 	}
+	return cmp.Or(checkListed(r.Index.Data), checkListed(r.Index.Trees))
+}
+
+func checkListed(files []*DataFile) error {
 	var last []byte
-	for _, f := range r.Index.Data {
+	for _, f := range files {
 		inOrder := bytes.Compare(last, f.GetFirst()) < 0 && bytes.Compare(f.GetFirst(), f.GetLast()) <= 0
 		if !inOrder || len(f.First) != vault.RefSize || len(f.Last) != vault.RefSize || f.Chunks == 0 || f.Chunks > maxFileChunks {
 			return errors.New("its list of data files is malformed")
@@ -105,7 +110,7 @@ func (r *Reader) fitsFolder() bool {
 }
 
 // Close closes the files.
-func (r *Reader) Close() { r.shelf.close() }
+func (r *Reader) Close() { r.shelves.close() }
 
 // catalog reads either copy of one.
 func (r *Reader) catalog(n int) (*Catalog, error) {
@@ -199,5 +204,5 @@ func (e *Entry) Listing() *api.Backup {
 
 // Snapshot opens one of the backups.
 func (r *Reader) Snapshot(ctx context.Context, e *Entry) (*snapshot.Snapshot, error) {
-	return snapshot.OpenShelved(ctx, e.Listing(), e.Manifest, r.shelf)
+	return snapshot.OpenShelved(ctx, e.Listing(), e.Manifest, r.shelves)
 }

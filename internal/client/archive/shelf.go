@@ -33,11 +33,12 @@ const (
 	spanBytes, gapBytes = 1 << 20, 32 << 10
 )
 
-// shelf finds chunks in the data files. It is a fetch.Shelf.
+// shelf finds chunks in the data files.
 type shelf struct {
 	dir   string
 	key   *Key
 	index []*DataFile
+	name  naming
 	// A file that drops out may still be in use, so the collector closes it.
 	files *lru.Cache[int, *dataFile]
 	pages *lru.Cache[[2]int, []row]
@@ -46,6 +47,7 @@ type shelf struct {
 // dataFile is an open one, or why it cannot be opened.
 type dataFile struct {
 	number  int
+	name    string
 	opening sync.Once
 	err     error
 
@@ -70,8 +72,8 @@ type row struct {
 	digest [sha256.Size]byte
 }
 
-func newShelf(dir string, key *Key, index []*DataFile) *shelf {
-	s := &shelf{dir: dir, key: key, index: index}
+func newShelf(dir string, key *Key, index []*DataFile, name naming) *shelf {
+	s := &shelf{dir: dir, key: key, index: index, name: name}
 	s.files, _ = lru.New[int, *dataFile](keptFiles) // only a size below 1 fails
 	s.pages, _ = lru.New[[2]int, []row](keptPages)
 	return s
@@ -88,21 +90,21 @@ func (s *shelf) close() {
 func (s *shelf) open(n int) (*dataFile, error) {
 	f, known := s.files.Get(n)
 	if !known {
-		f = &dataFile{number: n}
+		f = &dataFile{number: n, name: s.name(n)}
 		if rival, raced, _ := s.files.PeekOrAdd(n, f); raced {
 			f = rival
 		}
 	}
 	f.opening.Do(func() {
 		if err := s.readTable(f, s.index[n]); err != nil {
-			f.err = damaged(dataName(n), err)
+			f.err = damaged(f.name, err)
 		}
 	})
 	return f, f.err
 }
 
 func (s *shelf) readTable(f *dataFile, listed *DataFile) (err error) {
-	if f.file, err = os.Open(filepath.Join(s.dir, dataName(f.number))); err != nil {
+	if f.file, err = os.Open(filepath.Join(s.dir, f.name)); err != nil {
 		return err
 	}
 	info, err := f.file.Stat()
@@ -166,10 +168,10 @@ func (s *shelf) rows(f *dataFile, n int) ([]row, error) {
 	}
 	raw := make([]byte, min(int(s.index[f.number].Chunks)-n*pageRows, pageRows)*rowBytes)
 	if err := f.readAt(raw, f.tableAt+int64(n*pageRows*rowBytes)); err != nil {
-		return nil, damaged(dataName(f.number), err)
+		return nil, damaged(f.name, err)
 	}
 	if sha256.Sum256(raw) != f.pages[n].digest {
-		return nil, damaged(dataName(f.number), errSwapped)
+		return nil, damaged(f.name, errSwapped)
 	}
 	rows := parseRows(raw, f.pages[n].offset)
 	s.pages.Add([2]int{f.number, n}, rows)
@@ -197,7 +199,7 @@ func (s *shelf) locate(ref vault.Ref) (*dataFile, *row, error) {
 	return nil, nil, vault.Errorf(vault.Damaged, "the archive lacks chunk %d of pack %s", ref.Slot, ref.Pack)
 }
 
-// Read implements fetch.Shelf.
+// Read is as in fetch.Shelf.
 func (s *shelf) Read(ctx context.Context, refs []vault.Ref) (sealed [][]byte, lost []error, buffers []*buf.Buffer) {
 	sealed, lost = make([][]byte, len(refs)), make([]error, len(refs))
 	files, rows := make([]*dataFile, len(refs)), make([]*row, len(refs))
@@ -243,9 +245,9 @@ func (f *dataFile) read(into []byte, rows []*row, sealed [][]byte, lost []error)
 		}
 		switch {
 		case err != nil:
-			lost[i] = damaged(dataName(f.number), err)
+			lost[i] = damaged(f.name, err)
 		case sha256.Sum256(one) != r.digest:
-			lost[i] = damaged(dataName(f.number), errRotten)
+			lost[i] = damaged(f.name, errRotten)
 		default:
 			sealed[i] = one
 		}

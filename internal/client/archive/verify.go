@@ -34,17 +34,18 @@ type verifier struct {
 
 	mu sync.Mutex // guards the rest, and progress
 	Findings
-	rotten refset.Set
+	rotten map[*shelf]refset.Set
 }
 
 // Verify reads every byte of every file from its medium, and checks that each backup has all of its chunks.
 // progress may be nil. It fails only if it is stopped.
 func (r *Reader) Verify(ctx context.Context, progress func(done, total uint64)) (*Findings, error) {
 	fresh := *r // with no table that was read earlier
-	fresh.shelf = newShelf(r.dir, r.key, r.Index.Data)
+	fresh.shelves = newShelves(r.dir, r.key, r.Index)
 	defer fresh.Close()
-	v := &verifier{Reader: &fresh, progress: progress, rotten: refset.Set{}}
-	for _, f := range r.Index.Data {
+	v := &verifier{Reader: &fresh, progress: progress}
+	v.rotten = map[*shelf]refset.Set{fresh.shelves.data: {}, fresh.shelves.trees: {}}
+	for _, f := range slices.Concat(r.Index.Data, r.Index.Trees) {
 		v.total += f.Size
 	}
 	for _, name := range indexNames {
@@ -60,11 +61,13 @@ func (r *Reader) Verify(ctx context.Context, progress func(done, total uint64)) 
 	}
 	var files errgroup.Group
 	files.SetLimit(min(runtime.GOMAXPROCS(0), maxLanes))
-	for n := range r.Index.Data {
-		files.Go(func() error {
-			v.checkFile(dataName(n), func() error { return v.checkData(ctx, n) })
-			return nil
-		})
+	for _, s := range []*shelf{v.shelves.data, v.shelves.trees} {
+		for n := range s.index {
+			files.Go(func() error {
+				v.checkFile(s.name(n), func() error { return v.checkData(ctx, s, n) })
+				return nil
+			})
+		}
 	}
 	_ = files.Wait() // all is in the findings
 	v.checkBackups(ctx)
@@ -95,15 +98,15 @@ func (v *verifier) checkFile(name string, check func() error) {
 }
 
 // checkData notes which of a file's chunks are rotten, and returns the first problem.
-func (v *verifier) checkData(ctx context.Context, n int) (first error) {
-	f, err := v.shelf.open(n)
+func (v *verifier) checkData(ctx context.Context, s *shelf, n int) (first error) {
+	f, err := s.open(n)
 	if err != nil {
 		return err
 	}
 	var refs []vault.Ref
 	var size, read uint64
 	for page := 0; page < len(f.pages) && ctx.Err() == nil; page++ {
-		rows, err := v.shelf.rows(f, page)
+		rows, err := s.rows(f, page)
 		if err != nil {
 			return err
 		}
@@ -112,18 +115,18 @@ func (v *verifier) checkData(ctx context.Context, n int) (first error) {
 			if size < verifyBytes && i < len(rows)-1 {
 				continue
 			}
-			if err := v.checkChunks(ctx, refs, size); first == nil {
+			if err := v.checkChunks(ctx, s, refs, size); first == nil {
 				first = err
 			}
 			refs, size, read = refs[:0], 0, read+size
 		}
 	}
-	_ = v.checkChunks(ctx, nil, v.Index.Data[n].Size-read) // the table and age's own bytes
+	_ = v.checkChunks(ctx, s, nil, s.index[n].Size-read) // the table and age's own bytes
 	return first
 }
 
-func (v *verifier) checkChunks(ctx context.Context, refs []vault.Ref, size uint64) (first error) {
-	_, lost, buffers := v.shelf.Read(ctx, refs)
+func (v *verifier) checkChunks(ctx context.Context, s *shelf, refs []vault.Ref, size uint64) (first error) {
+	_, lost, buffers := s.Read(ctx, refs)
 	for _, buffer := range buffers {
 		buffer.Release()
 	}
@@ -132,7 +135,7 @@ func (v *verifier) checkChunks(ctx context.Context, refs []vault.Ref, size uint6
 	for i, err := range slices.Backward(lost) {
 		if err != nil {
 			first = err
-			v.rotten.Add(refs[i])
+			v.rotten[s].Add(refs[i])
 		}
 	}
 	if v.Bytes += size; v.progress != nil {
@@ -166,15 +169,20 @@ func (v *verifier) checkBackup(ctx context.Context, e *Entry, sound *walker) err
 	}
 	defer s.Close()
 	root, fetch := s.Root()
-	return sound.walk(ctx, []vault.Pointer{root}, fetch, func(pointers []vault.Pointer) error {
+	return sound.walk(ctx, []vault.Pointer{root}, fetch, func(pointers []vault.Pointer, _ bool) error {
 		for _, p := range pointers {
-			if _, _, err := v.shelf.locate(p.Ref); err != nil {
+			if err := v.lookUp(v.shelves.data, p.Ref); err != nil && v.lookUp(v.shelves.trees, p.Ref) != nil {
 				return err
-			}
-			if v.rotten.Has(p.Ref) {
-				return errRotten
 			}
 		}
 		return nil
 	}, 0)
+}
+
+// lookUp fails unless a shelf has a chunk whole.
+func (v *verifier) lookUp(s *shelf, ref vault.Ref) error {
+	if _, _, err := s.locate(ref); err != nil || !v.rotten[s].Has(ref) {
+		return err
+	}
+	return errRotten
 }

@@ -24,8 +24,11 @@ type walker struct {
 	done map[vault.Ref]struct{}
 }
 
+// visitor takes the pointers to some of a tree's nodes, or to some chunks of its files.
+type visitor func(pointers []vault.Pointer, areNodes bool) error
+
 // walk gives visit the pointers to some nodes, and to all that lies under them.
-func (w *walker) walk(ctx context.Context, nodes []vault.Pointer, fetch tree.Fetch, visit func([]vault.Pointer) error, depth int) error {
+func (w *walker) walk(ctx context.Context, nodes []vault.Pointer, fetch tree.Fetch, visit visitor, depth int) error {
 	if depth > maxDepth {
 		return vault.Errorf(vault.Damaged, "the tree is too deep")
 	}
@@ -49,7 +52,7 @@ func (w *walker) walk(ctx context.Context, nodes []vault.Pointer, fetch tree.Fet
 }
 
 // visitNodes visits some nodes and the chunks of files in them, and returns the nodes that they point to.
-func visitNodes(ctx context.Context, some []vault.Pointer, fetch tree.Fetch, visit func([]vault.Pointer) error) (below []vault.Pointer, _ error) {
+func visitNodes(ctx context.Context, some []vault.Pointer, fetch tree.Fetch, visit visitor) (below []vault.Pointer, _ error) {
 	raws, err := fetch(ctx, some)
 	if err != nil {
 		return nil, err
@@ -57,14 +60,14 @@ func visitNodes(ctx context.Context, some []vault.Pointer, fetch tree.Fetch, vis
 	for _, raw := range raws {
 		nodes, chunks, err := tree.PointersIn(raw)
 		if err == nil {
-			err = visit(chunks)
+			err = visit(chunks, false)
 		}
 		if err != nil {
 			return nil, err
 		}
 		below = append(below, nodes...)
 	}
-	return below, visit(some)
+	return below, visit(some, true)
 }
 
 func (w *walker) unseen(nodes []vault.Pointer) []vault.Pointer {

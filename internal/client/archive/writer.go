@@ -24,6 +24,7 @@ const (
 	// ownerFile has the archive's ID, and chosenFile exists once all of its backups are held.
 	ownerFile, chosenFile = "archive", "chosen"
 	lockFile, sortFile    = "lock", "sort"
+	sortNodesFile         = "sort-nodes"
 )
 
 // Writer fills a folder with one archive. The steps are Note and Add for each backup, then Copy, Finish and Tidy.
@@ -44,21 +45,26 @@ type Writer struct {
 	recipient      *Recipient
 	lock           *flock.Flock
 	walker         walker
-	sorter         sorter
+	sorter, nodes  sorter
 	catalog        Catalog
-	pending        int // the bytes of that
+	pending        int    // the bytes of that
+	copied         uint64 // as Progress has it
 }
 
 // NewWriter begins or resumes the archive with an ID. Close it.
 func NewWriter(dir string, id []byte, recipient *Recipient) (*Writer, error) {
 	w := &Writer{dir: dir, id: id, recipient: recipient, firstFileBytes: firstFileBytes}
-	w.sorter = sorter{limit: runWants, create: func() (*os.File, error) {
-		return os.OpenFile(w.aside(sortFile), os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
-	}}
+	w.sorter, w.nodes = w.newSorter(sortFile), w.newSorter(sortNodesFile)
 	if err := w.claim(); err != nil {
 		return nil, err
 	}
 	return w, nil
+}
+
+func (w *Writer) newSorter(name string) sorter {
+	return sorter{limit: runWants, create: func() (*os.File, error) {
+		return os.OpenFile(w.aside(name), os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
+	}}
 }
 
 func (w *Writer) aside(name string) string { return filepath.Join(w.dir, workFolder, name) }
@@ -89,7 +95,12 @@ func (w *Writer) IsFinished() (bool, error) {
 
 // Note finds the chunks of a backup. It may be called for several at once.
 func (w *Writer) Note(ctx context.Context, backup vault.BackupID, root vault.Pointer, fetch tree.Fetch) error {
-	return w.walker.walk(ctx, []vault.Pointer{root}, fetch, func(pointers []vault.Pointer) error { return w.sorter.add(pointers, backup) }, 0)
+	return w.walker.walk(ctx, []vault.Pointer{root}, fetch, func(pointers []vault.Pointer, areNodes bool) error {
+		if err := w.sorter.add(pointers, backup); err != nil || !areNodes {
+			return err
+		}
+		return w.nodes.add(pointers, backup)
+	}, 0)
 }
 
 // Add lists a backup that has been noted.
@@ -125,10 +136,14 @@ func (w *Writer) Copy(ctx context.Context) (index, digest []byte, err error) {
 		return nil, nil, err
 	}
 	w.walker = walker{}
-	if w.Index.Data, err = w.writeData(ctx); err != nil {
+	if w.Index.Data, err = w.writeData(ctx, &w.sorter, dataName); err != nil {
 		return nil, nil, err
 	}
 	w.sorter.close()
+	if w.Index.Trees, err = w.writeData(ctx, &w.nodes, treesName); err != nil {
+		return nil, nil, err
+	}
+	w.nodes.close()
 	if index, err = w.Index.MarshalVT(); len(index) >= maxMessageBytes-1<<20 {
 		return nil, nil, vault.Errorf(vault.Failed, "the archive's index is too large: choose fewer sources")
 	}
@@ -142,7 +157,7 @@ func (w *Writer) Finish(index []byte, seal *api.ArchiveSeal) error {
 	if err != nil {
 		return err
 	}
-	if err := w.removeSurplus(len(w.Index.Data)); err != nil {
+	if err := w.removeSurplus(&w.Index); err != nil {
 		return err
 	}
 	for n := range w.Index.Catalogs {
@@ -163,16 +178,18 @@ func (w *Writer) Finish(index []byte, seal *api.ArchiveSeal) error {
 	return folder.Sync(folder.OS{}, w.dir)
 }
 
-// removeSurplus removes the indexes and catalogs of an earlier try, and all but the first so many data files.
-func (w *Writer) removeSurplus(keep int) error {
+// removeSurplus removes the indexes and catalogs of an earlier try, and the files of chunks that an index lacks.
+func (w *Writer) removeSurplus(keep *Index) error {
 	entries, err := os.ReadDir(w.dir)
 	for _, e := range entries {
 		var n int
 		name := e.Name()
 		_, _ = fmt.Sscanf(name, "catalog-%d", &n) // any other name leaves it as it is
 		_, _ = fmt.Sscanf(name, "data-%d", &n)
+		_, _ = fmt.Sscanf(name, "trees-%d", &n)
 		catalogs := catalogNames(n - 1)
-		if slices.Contains(append(catalogs[:], indexNames[:]...), name) || name == dataName(n-1) && n > keep {
+		isUnlisted := name == dataName(n-1) && n > len(keep.Data) || name == treesName(n-1) && n > len(keep.Trees)
+		if slices.Contains(append(catalogs[:], indexNames[:]...), name) || isUnlisted {
 			err = errors.Join(err, os.Remove(filepath.Join(w.dir, name)))
 		}
 	}
@@ -181,7 +198,7 @@ func (w *Writer) removeSurplus(keep int) error {
 
 // Discard removes all that has been written, for an archive that has been retired meanwhile.
 func (w *Writer) Discard() error {
-	if err := w.removeSurplus(0); err != nil {
+	if err := w.removeSurplus(new(Index)); err != nil {
 		return err
 	}
 	return w.Tidy()
@@ -190,5 +207,6 @@ func (w *Writer) Discard() error {
 // Close leaves the folder for a later try to resume in.
 func (w *Writer) Close() {
 	w.sorter.close()
+	w.nodes.close()
 	_ = w.lock.Close() // the process's end would do as well
 }

@@ -123,7 +123,7 @@ func TestR31_AnInterruptedWritingKeepsItsHoldsAndItsChoice(t *testing.T) {
 		made, err := o.WriteArchive(o.Ctx, "jan", dir, o.options(false))
 		require.NoError(o, err)
 		require.Equal(o, []client.BackupID{first}, made.IDs)
-		require.Len(o, filesIn(o.T, dir), 5)
+		require.Len(o, filesIn(o.T, dir), 6)
 		require.ErrorContains(o, errOf(o.WriteArchive(o.Ctx, "jan", o.TempDir(), o.options(false))), "written already")
 		require.ErrorContains(o, errOf(o.WriteArchive(o.Ctx, "feb", dir, o.options(false))), "not empty")
 	})
