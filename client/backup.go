@@ -52,6 +52,7 @@ type Input struct {
 	// With either of these, paths has the one live path.
 	snapshot     *string
 	takeSnapshot bool
+	isHistory    bool // the snapshot is another tool's, of an earlier date
 }
 
 // Paths is files and folders on this machine. One folder becomes the backup's
@@ -187,6 +188,7 @@ func (c *Client) Backup(ctx context.Context, input Input, options BackupOptions)
 		if err := c.date(ctx, job, options.Taken); err != nil {
 			return nil, err
 		}
+		input.isHistory = input.snapshot != nil
 	}
 	input, removeSnapshot, err := input.taken(job, options.TrustSyncs)
 	if err != nil {

@@ -24,6 +24,9 @@ func SnapshotAs(snapshot, path string) Input {
 
 // openDisk opens the input's paths, or the caller's snapshot of them.
 func (in Input) openDisk(filter Filter) (*source.Disk, error) {
+	if in.isHistory {
+		return source.OpenHistory(*in.snapshot, in.paths[0], filter)
+	}
 	if in.snapshot != nil {
 		return source.OpenSnapshot(*in.snapshot, in.paths[0], filter)
 	}

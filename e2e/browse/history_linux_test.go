@@ -1,26 +1,55 @@
 package browse
 
 import (
+	"encoding/hex"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/lockvault/lockvault/e2e"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/tools/needtest"
 )
 
-// Each tool saves the folder $LIVE as it was at the time $WHEN.
+// Each tool saves the folder $LIVE as it was at the time $WHEN. Only restic can be told the $HOST.
 var otherTools = map[string]struct{ init, save string }{
-	"restic": {"restic init", `restic backup "$LIVE" --time "${WHEN/T/ }"`},
+	"restic": {"restic init", `restic backup "$LIVE" --host "$HOST" --time "${WHEN/T/ }"`},
 	"borg":   {"borg init --encryption none", `borg create --timestamp "$WHEN" "::${WHEN%T*}" "$LIVE"`},
 }
 
+const accessACL = "system.posix_acl_access"
+
+// makeAwkward gives a folder what the tools' mounts lose: a sticky bit, a hard link, and an ACL with one more user.
+func makeAwkward(t *testing.T, top string) {
+	chart := filepath.Join(top, "drop", "chart")
+	e2e.WriteFile(t, chart, []byte("private"))
+	require.NoError(t, os.Chmod(filepath.Dir(chart), 0o777|os.ModeSticky))
+	require.NoError(t, os.Link(chart, filepath.Join(top, "link")))
+	acl, err := hex.DecodeString("02000000" + "01000600ffffffff" + "02000600a20f0000" +
+		"04000000ffffffff" + "10000600ffffffff" + "20000000ffffffff")
+	require.NoError(t, err)
+	if err := unix.Setxattr(chart, accessACL, acl, 0); err != nil {
+		t.Log("no ACL is tested:", err)
+	}
+}
+
+func awkwardIn(t *testing.T, top string) (facts []string) {
+	for _, name := range []string{"drop", "drop/chart"} {
+		var stat unix.Stat_t
+		require.NoError(t, unix.Stat(filepath.Join(top, name), &stat))
+		acl := make([]byte, 256)
+		size, _ := unix.Getxattr(filepath.Join(top, name), accessACL, acl)
+		facts = append(facts, fmt.Sprintf("%s: mode %o, %d links, ACL %x", name, stat.Mode, stat.Nlink, acl[:max(size, 0)]))
+	}
+	return facts
+}
+
 func TestR31_TheRecipesBringInAnotherToolsHistory(t *testing.T) {
-	needFUSE(t)
-	needtest.Programs(t, "restic", "borg", "jq", "fusermount3")
+	needtest.Programs(t, "restic", "borg", "jq")
 	t.Parallel()
 	c := e2e.StartCluster(t)
 	officer := vault.Identity{Name: "olga", Roles: vault.RoleCompliance}
@@ -33,12 +62,15 @@ func TestR31_TheRecipesBringInAnotherToolsHistory(t *testing.T) {
 			mover := c.In(t).As(vault.Identity{Name: "ada", Roles: vault.RoleAdmin | vault.RoleSource, Source: "files-*"})
 			mover.Env = append(mover.Env, "TZ=UTC", "LIVE="+live, "BORG_REPO="+work+"/repo", "BORG_BASE_DIR="+work,
 				"RESTIC_REPOSITORY="+work+"/repo", "RESTIC_PASSWORD=dummy")
-			t.Cleanup(func() { _, _ = mover.TryShell("fusermount3 -uz " + mount) }) // the recipe has, unless it failed
 			mover.Shell(commands.init)
 			dates := []string{"2022-01-31T02:00:00", "2023-01-31T02:00:00"}
+			makeAwkward(t, live)
 			for _, date := range dates {
 				e2e.WriteFile(t, filepath.Join(live, "rota"), []byte(date))
-				mover.Shell("WHEN=" + date + "; " + commands.save)
+				mover.Shell("HOST=" + source + " WHEN=" + date + "; " + commands.save)
+			}
+			if tool == "restic" {
+				mover.Shell("HOST=payroll WHEN=2023-02-28T02:00:00; " + commands.save)
 			}
 			e2e.WriteFile(t, filepath.Join(live, "rota"), []byte("today"))
 			today := mover.Backup(live, source).ID
@@ -56,6 +88,9 @@ func TestR31_TheRecipesBringInAnotherToolsHistory(t *testing.T) {
 			for _, date := range dates {
 				require.Equal(t, date, mover.OK("cat", "latest", filepath.Join(live, "rota"), "--source", source, "--at", date[:4]+"-06-01"))
 			}
+			restored := filepath.Join(work, "restored")
+			mover.OK("restore", listed[0].ID, restored)
+			require.Equal(t, awkwardIn(t, live), awkwardIn(t, restored))
 			c.In(t).OK("erase", today, "--yes")
 			mover.Backup(live, source) // it follows on from the history, and misses no mount
 		})

@@ -30,12 +30,23 @@ type standIn struct {
 	osPath, realPath string
 	livePath         string // real
 	isFile           bool
+	isHistory        bool      // see OpenHistory
 	received         time.Time // see receivedAt
 	unsentBelow      sync.Map  // see seekUnsent
 }
 
 // OpenSnapshot is OpenDisk for one path, whose files are read from a snapshot of it. The path itself need not exist.
 func OpenSnapshot(snapshot, as string, filter Filter) (*Disk, error) {
+	return openStandIn(snapshot, as, filter, false)
+}
+
+// OpenHistory is OpenSnapshot for a copy of the path as it once was, perhaps on another machine.
+// What is at that path today, or is mounted under it, says nothing about the copy.
+func OpenHistory(copied, as string, filter Filter) (*Disk, error) {
+	return openStandIn(copied, as, filter, true)
+}
+
+func openStandIn(snapshot, as string, filter Filter, isHistory bool) (*Disk, error) {
 	if snapshot == "" || as == "" {
 		return nil, vault.Errorf(vault.Invalid, "name the snapshot, and the path to save it as")
 	}
@@ -43,13 +54,16 @@ func OpenSnapshot(snapshot, as string, filter Filter) (*Disk, error) {
 	if err != nil {
 		return nil, pathError(snapshot, err)
 	}
-	if live, err := os.Stat(as); err == nil && live.IsDir() != info.IsDir() {
+	if live, err := os.Stat(as); err == nil && !isHistory && live.IsDir() != info.IsDir() {
 		return nil, vault.Errorf(vault.Invalid, "%s cannot be saved as %s: only one of them is a folder", snapshot, as)
 	}
 	realPath := realPathOf(snapshot)
 	s := &standIn{osPath: filepath.Clean(filepath.FromSlash(realPath + "/")), realPath: realPath, livePath: realPathOf(as)}
 	if s.isFile = !info.IsDir(); !s.isFile && runtime.GOOS == "windows" {
 		s.osPath += `\` // without it, the top of a shadow copy is a device
+	}
+	if s.isHistory = isHistory; isHistory {
+		return openDisk([]string{as}, filter, s)
 	}
 	if (info.IsDir() || info.Mode().IsRegular()) && s.isPlaceholder() {
 		return nil, vault.Errorf(vault.Failed,
@@ -99,7 +113,11 @@ func (d *Disk) lackedBySnapshot(in handle, n *Node) (skipped string, err error) 
 	if d.snapshot == nil || n.mounted {
 		return "", nil
 	}
-	switch m := d.machineMounts[d.realPath(n.Path)]; {
+	m := d.machineMounts[d.realPath(n.Path)]
+	if d.snapshot.isHistory {
+		m = nil
+	}
+	switch {
 	case m == nil && !in.isStub(n), d.patterns.empties(d.top, n.Path):
 		return "", nil
 	case d.filter.OneFileSystem, m != nil && isSystemScratch(m):
