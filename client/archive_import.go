@@ -63,8 +63,9 @@ type importing struct {
 
 // ImportArchive adds an archive's backups to the cluster, with their dates, their holds and what is left of their locks, and
 // holds them until the archive is retired here. One that the cluster has already only gains what it lacks of those.
-// If some are refused, the rest are still imported, and the result comes with an error. That is of kind Locked if all of
-// those were erased here, and otherwise Incomplete, or Failed if none is in the cluster. After Unknown the same call resumes.
+// If some are refused, the rest are still imported, and the result comes with an error. That is of kind Locked if
+// all of those were erased here, and otherwise Incomplete, or Failed if none is in the cluster.
+// After Unknown the same call resumes.
 func (c *Client) ImportArchive(ctx context.Context, from *ArchiveFolder, options ImportOptions) (_ *ImportedArchive, failure error) {
 	defer giveKind(&failure)
 	ctx, done := c.untilClosed(ctx)
@@ -100,7 +101,8 @@ func (i *importing) outcome(total uint64) error {
 	case done == 0:
 		kind = Failed
 	}
-	return vault.Errorf(kind, "%d of the archive's %d backups are in the cluster: %v", done, total, i.firstRefusal.Error())
+	return vault.Errorf(kind, "%d of the archive's %d backups are in the cluster: %v",
+		done, total, i.firstRefusal.Error())
 }
 
 // run imports each source's backups in their order, so that a policy sees them come as their first cluster did.

@@ -119,7 +119,8 @@ func (c *Client) WriteArchive(ctx context.Context, name, dir string, options Arc
 }
 
 func errUnfinished(name string, err error) error {
-	return fmt.Errorf(`%w; archive %q is unfinished and may hold backups: repeat the command, or retire it`, midway(err), name)
+	return fmt.Errorf(`%w; archive %q is unfinished and may hold backups: repeat the command, or retire it`,
+		midway(err), name)
 }
 
 // checkOwner refuses the folder of another unfinished archive, before the cluster records this one.

@@ -43,7 +43,8 @@ func awkwardIn(t *testing.T, top string) (facts []string) {
 		require.NoError(t, unix.Stat(filepath.Join(top, name), &stat))
 		acl := make([]byte, 256)
 		size, _ := unix.Getxattr(filepath.Join(top, name), accessACL, acl)
-		facts = append(facts, fmt.Sprintf("%s: mode %o, %d links, ACL %x", name, stat.Mode, stat.Nlink, acl[:max(size, 0)]))
+		acl = acl[:max(size, 0)]
+		facts = append(facts, fmt.Sprintf("%s: mode %o, %d links, ACL %x", name, stat.Mode, stat.Nlink, acl))
 	}
 	return facts
 }

@@ -170,7 +170,8 @@ func (c *copier) fill(ctx context.Context, n int, wants []want, progress *Progre
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(c.aside(c.name.ofProgress(n)), raw, 0o600) // if a power cut takes it, the file is only written again
+	// If a power cut takes the note, the file is only written again.
+	return os.WriteFile(c.aside(c.name.ofProgress(n)), raw, 0o600)
 }
 
 // batch is some of a file's chunks, on their way from the cluster.

@@ -140,7 +140,7 @@ func ReadKey(path string) (*Key, error) {
 	identities, err := age.ParseIdentities(strings.NewReader(strings.Join(lines, "\n")))
 	if err != nil && slices.ContainsFunc(lines, isPrivateKey) { // age's own words could quote some of the key
 		return nil, vault.Errorf(vault.Failed,
-			"the private key in %s is mistyped or cut short, or the file has other text that no # marks as a comment", path)
+			"the private key in %s is mistyped or cut short, or has text beside it that is no # comment", path)
 	} else if err != nil {
 		return nil, vault.Errorf(vault.Failed, `%s holds no private key, such as "lockvault archive keygen" writes`, path)
 	}

@@ -52,7 +52,9 @@ func (w *walker) walk(ctx context.Context, nodes []vault.Pointer, fetch tree.Fet
 }
 
 // visitNodes visits some nodes and the chunks of files in them, and returns the nodes that they point to.
-func visitNodes(ctx context.Context, some []vault.Pointer, fetch tree.Fetch, visit visitor) (below []vault.Pointer, _ error) {
+func visitNodes(
+	ctx context.Context, some []vault.Pointer, fetch tree.Fetch, visit visitor,
+) (below []vault.Pointer, _ error) {
 	raws, err := fetch(ctx, some)
 	if err != nil {
 		return nil, err

@@ -21,6 +21,8 @@ var (
 		"id", "logical_bytes", "files", "sealed_manifest", "wraps", "charge", "name_tag", "indexed", "name_hash", "object", "replaces",
 		// Only a backup whose locks and holds have ended is redacted.
 		"lock", "locked_by", "holds", "released", "parking",
+		// A redaction is no second import for the audit trail.
+		"imported_by",
 		// The log keeps these for each ID.
 		"replaced_by", "history", "reinstated", "sequence", "last_refusal", "generation", "root_index", "root_parts",
 		"damaged", "fresh_secret", "revision", "unconfirmed", "gone", "made", "adopted_at",

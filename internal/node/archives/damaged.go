@@ -13,7 +13,8 @@ import (
 // cluster has only the importer's word for the bytes. The copy is listed just after it, and is kept at least as long.
 // It must be in the same cell, whose home then erases the two together (see twin/siblings.go).
 
-// laterOf returns the one of two answers that stands for an origin. Either may be nil. One site's word makes it damaged.
+// laterOf returns the one of two answers that stands for an origin. Either may be nil.
+// One site's word makes it damaged.
 func laterOf(a, b *api.Backup) *api.Backup {
 	if b == nil || a != nil && (a.Imported > b.Imported || a.Imported == b.Imported && a.Damaged) {
 		return a

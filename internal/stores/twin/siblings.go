@@ -22,7 +22,8 @@ func (r request) eraseSiblings(ctx context.Context, in *catalog.Intent, b *catal
 	for _, other := range siblings {
 		if other.Order > b.Order {
 			return false, r.refuse(ctx, in, catalog.Refused(vault.Locked,
-				"backup %s has been imported again as %s, which has its files: erase that to erase both", r.id, other.ID()))
+				"backup %s has been imported again as %s, which has its files: erase that to erase both",
+				r.id, other.ID()))
 		}
 	}
 	for _, other := range siblings {

@@ -47,6 +47,7 @@ func TestAR10_AnArchiveTakesNothingThatOnlyAnotherKeeps(t *testing.T) {
 		require.NoError(o, err)
 		require.ElementsMatch(o, []client.BackupID{present, held, locked}, made.IDs)
 		require.Len(o, made.LeftOut, 2)
-		require.ElementsMatch(o, []client.BackupID{overwritten, ended}, []client.BackupID{made.LeftOut[0].ID, made.LeftOut[1].ID})
+		leftOut := []client.BackupID{made.LeftOut[0].ID, made.LeftOut[1].ID}
+		require.ElementsMatch(o, []client.BackupID{overwritten, ended}, leftOut)
 	})
 }

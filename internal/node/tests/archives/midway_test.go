@@ -26,10 +26,10 @@ func TestAR15_AnImportThatStopsMidwaySaysSoAndKeepsItsWarnings(t *testing.T) {
 		require.Empty(o, made.Others, "the writer knows of all its archives")
 
 		o.elsewhere(func(there office) {
-			require.NoError(o, there.SetQuota(o.Ctx, client.Quota{Sources: "db", Bytes: 3<<19}))
+			require.NoError(o, there.SetQuota(o.Ctx, client.Quota{Sources: "db", Bytes: 3 << 19}))
 			require.Equal(o, client.Unknown, client.KindOf(errOf(there.tryImport(move))))
 			require.Len(o, there.all("db"), 1)
-			require.NoError(o, there.SetQuota(o.Ctx, client.Quota{Sources: "db", Bytes: 1<<30}))
+			require.NoError(o, there.SetQuota(o.Ctx, client.Quota{Sources: "db", Bytes: 1 << 30}))
 			made, err := there.tryImport(move)
 			require.NoError(o, err)
 			require.Equal(o, []string{"jan"}, made.Others)
