@@ -36,8 +36,5 @@ func inTheWay(answers []*Standing, members int) bool {
 	case slices.ContainsFunc(answers, self.Charter.differs):
 		return holders <= members/2 // otherwise the larger history wins
 	}
-	tip := tipOf(kin)
-	return slices.ContainsFunc([]*Roster{tip.Charter.Roster, tip.Pending}, func(roster *Roster) bool {
-		return roster != nil && roster.seated(answers) < roster.quorum()
-	})
+	return lacksVotersForGood(tipOf(kin), answers)
 }

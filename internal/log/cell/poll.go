@@ -62,6 +62,9 @@ func (c *Cell) join() error {
 			if err = c.disk.forget(); v.why != "" && err == nil {
 				err = c.disk.heal()
 			}
+		case v.action == reseat:
+			c.config.Logger.Warn("this node's seat went to another of its disks; taking it back")
+			err = c.disk.reseat(v.seat)
 		case v.action == found:
 			v.why, err = c.found(answers)
 		}
