@@ -51,7 +51,7 @@ var whoMayCall = map[string]string{
 	"settings.current": "srcua",
 	"peers.doubt":      "srcua",
 
-	"hearsay.removed": "srcua", "rebuild.accept": "a",
+	"hearsay.removed": "srcua", "rebuild.accept": "a", "disk.accept": "a",
 	"request.ticket": "srcua", "request.withdraw": "sca",
 }
 

@@ -283,16 +283,17 @@ func (n *node) openStorage() (err error) {
 	}); err != nil {
 		return err
 	}
+	n.openDoubt()
 	n.repair = repair.New(repair.Config{
 		Peers: n.gated, Server: n.server, Log: n.cell, Clock: &n.clock, Logger: n.logger, Packs: n.packs, Index: n.index, Compared: n.rebuild.Compared,
-		Proven: n.rebuild.Proven, Reached: n.rebuild.Reached, ProbeTwin: n.peers.ProbeTwin,
+		Proven: n.rebuild.Proven, Reached: n.rebuild.Reached, ProbeTwin: n.peers.ProbeTwin, Doubt: n.doubt,
 	})
 	n.closers = append(n.closers, n.packs.Close, n.repair.Close)
 	n.index.SetTables(n.packs.Table)
 	if n.keys, err = keys.New(keys.Config{
 		Peers: n.gated, Server: n.server, Log: n.cell, FS: n.host.FS, Dir: n.keyDir(), Logger: n.logger,
 		Master: n.config.Lasting().Wrapping, Keyring: n.ring, Mark: n.mark, Clients: n.clients, Stop: n.abandon,
-		Compared: n.rebuild.Compared, Whole: n.rebuild.Whole,
+		Compared: n.rebuild.Compared, Whole: n.rebuild.Whole, Doubt: n.doubt,
 	}); err != nil {
 		return err
 	}

@@ -68,7 +68,9 @@ type NodeReport struct {
 	// By its mark, its cell has parked backups or holds that the twin lacks (level 3). It needs no leader to know.
 	TookAlone bool `protobuf:"varint,920,opt,name=took_alone,json=tookAlone,proto3" json:"took_alone,omitempty"`
 	// Nodes that were replaced have replaced this side in turn, and run on as a second cluster (level 3).
-	Rival         bool `protobuf:"varint,921,opt,name=rival,proto3" json:"rival,omitempty"`
+	Rival bool `protobuf:"varint,921,opt,name=rival,proto3" json:"rival,omitempty"`
+	// Not 0 if it may be on the wrong disk. Each such disk has its own number.
+	Doubt         uint64 `protobuf:"varint,10000,opt,name=doubt,proto3" json:"doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -311,6 +313,13 @@ func (x *NodeReport) GetRival() bool {
 		return x.Rival
 	}
 	return false
+}
+
+func (x *NodeReport) GetDoubt() uint64 {
+	if x != nil {
+		return x.Doubt
+	}
+	return 0
 }
 
 // CellReport is a leader's account of its cell.
@@ -603,7 +612,7 @@ var File_internal_protocol_api_status_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_status_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/protocol/api/status.proto\x12\rlockvault.api\x1a#internal/protocol/api/restore.proto\"\xca\a\n" +
+	"\"internal/protocol/api/status.proto\x12\rlockvault.api\x1a#internal/protocol/api/restore.proto\"\xe1\a\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
@@ -645,7 +654,8 @@ const file_internal_protocol_api_status_proto_rawDesc = "" +
 	"\bunmarked\x18\xac\a \x01(\bR\bunmarked\x12\x1e\n" +
 	"\n" +
 	"took_alone\x18\x98\a \x01(\bR\ttookAlone\x12\x15\n" +
-	"\x05rival\x18\x99\a \x01(\bR\x05rival\"\xfb\a\n" +
+	"\x05rival\x18\x99\a \x01(\bR\x05rival\x12\x15\n" +
+	"\x05doubt\x18\x90N \x01(\x04R\x05doubt\"\xfb\a\n" +
 	"\n" +
 	"CellReport\x12\x18\n" +
 	"\abackups\x18\x01 \x01(\x04R\abackups\x12!\n" +

@@ -51,6 +51,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.Unmarked = m.Unmarked
 	r.TookAlone = m.TookAlone
 	r.Rival = m.Rival
+	r.Doubt = m.Doubt
 	if rhs := m.Problems; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -160,6 +161,15 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Doubt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Doubt))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xf1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Unmarked {
 		i--
@@ -758,6 +768,9 @@ func (m *NodeReport) SizeVT() (n int) {
 	}
 	if m.Unmarked {
 		n += 3
+	}
+	if m.Doubt != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.Doubt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1598,6 +1611,25 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Unmarked = bool(v != 0)
+		case 10000:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Doubt", wireType)
+			}
+			m.Doubt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Doubt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3004,6 +3036,25 @@ func (m *NodeReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Unmarked = bool(v != 0)
+		case 10000:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Doubt", wireType)
+			}
+			m.Doubt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Doubt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

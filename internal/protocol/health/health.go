@@ -38,6 +38,8 @@ type Cluster struct {
 	Problems []string `json:"problems"`
 	// Warnings need attention, and endanger no data.
 	Warnings []string `json:"warnings"`
+
+	doubts map[string]uint64 // by node
 }
 
 // Site sums up one site. Its figures leave out the nodes and cells that did not answer.
@@ -57,6 +59,8 @@ type Site struct {
 	Leaders            []string     `json:"leaders"`
 	CellsWithoutLeader []int        `json:"cells_without_leader"`
 	WrongClocks        []WrongClock `json:"wrong_clocks"`
+	// NodesInDoubt may be on the wrong disks. Their former disks may hold key shards that no erasure reaches.
+	NodesInDoubt []string `json:"nodes_in_doubt"`
 	// ClosedCells have a leader, and serve nothing until they have caught up with their twins.
 	ClosedCells []int `json:"closed_cells"`
 	// FailuresTolerated is how many more nodes the weakest cell can lose with all
@@ -166,7 +170,7 @@ func Judge(reply *api.StatusReply, now time.Time) *Cluster {
 func (v *view) judge() *Cluster {
 	reply, now := v.StatusReply, v.arrived
 	j := &judge{
-		Cluster:  Cluster{Writable: true, Problems: []string{}, Warnings: []string{}},
+		Cluster:  Cluster{Writable: true, Problems: []string{}, Warnings: []string{}, doubts: map[string]uint64{}},
 		readable: map[int]bool{}, lacksNodes: map[int]bool{}, checked: map[int]bool{},
 		trueTime: medianClock(reply, now), clockSlack: clockSlack(time.Duration(reply.MaxSkew)),
 	}

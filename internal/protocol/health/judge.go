@@ -82,7 +82,7 @@ func (j *judge) site(status *api.SiteStatus) Site {
 		Name: status.Name, Cells: len(status.Cells), FailuresTolerated: vault.CellFailures,
 		NodesDown: []string{}, NodesCatchingUp: []string{}, NodesSlow: []string{},
 		Down: []DownNode{}, FullCells: []int{}, Leaders: []string{}, CellsWithoutLeader: []int{}, WrongClocks: []WrongClock{},
-		ClosedCells: []int{},
+		ClosedCells: []int{}, NodesInDoubt: []string{},
 	}
 	var cycles []uint64
 	var dataClosed bool
@@ -188,6 +188,9 @@ func (j *judge) node(s *Site, node *api.NodeStatus) {
 	j.unmarked, j.rival = j.unmarked || r.Unmarked, j.rival || r.Rival
 	if !r.CaughtUp {
 		s.NodesCatchingUp = append(s.NodesCatchingUp, node.Name)
+	}
+	if r.Doubt != 0 {
+		s.NodesInDoubt, j.doubts[node.Name] = append(s.NodesInDoubt, node.Name), r.Doubt
 	}
 	if ahead := j.ahead(r.Clock); ahead != 0 {
 		s.WrongClocks = append(s.WrongClocks, WrongClock{node.Name, ahead})

@@ -33,8 +33,8 @@ func withChecksum(content []byte) []byte {
 	return binary.BigEndian.AppendUint32(content, crc32.ChecksumIEEE(content))
 }
 
-// overwriteAnnex is SetAnnex for one of a fixed size that lies within a sector. Once it exists it is written in place, which a full disk allows.
-func (m *Mark) overwriteAnnex(name string, content []byte) (err error) {
+// OverwriteAnnex is SetAnnex for one of a fixed size that lies within a sector. Once it exists it is written in place, which a full disk allows.
+func (m *Mark) OverwriteAnnex(name string, content []byte) (err error) {
 	path, raw := m.fs.PathJoin(m.dir, name), withChecksum(content)
 	info, absent := m.fs.Stat(path)
 	if absent == nil && info.Size() != int64(len(raw)) {

@@ -75,7 +75,7 @@ func (m *Mark) Rename(find func(origin vault.Site, number uint64) Name) error {
 
 func (m *Mark) writeNames(names Names) error {
 	raw, _ := binary.Append([]byte{namesVersion}, binary.BigEndian, names) // it fails only for types of no fixed size
-	if err := m.overwriteAnnex(namesAnnex, raw); err != nil {
+	if err := m.OverwriteAnnex(namesAnnex, raw); err != nil {
 		return vault.Errorf(vault.Unavailable, "store the names beside the high-water mark: %w", err)
 	}
 	m.names.Store(&names)

@@ -138,7 +138,12 @@ func (s *Service) rewrapAll(ctx context.Context, generation uint32) bool {
 		}
 		if old == 0 && settled {
 			say(0, "it is destroying the old shards")
-			return s.shedEverywhere(ctx)
+			done, retained := s.shedEverywhere(ctx)
+			if retained {
+				say(0, "it keeps shards under the old secret while nodes may be on the wrong disks: see lockvault status")
+				pace.Sleep(ctx, retainedPause)
+			}
+			return done
 		}
 		if old == 0 {
 			say(0, "commits that began under the old secret may be running")
@@ -158,7 +163,8 @@ func (s *Service) rewrapAll(ctx context.Context, generation uint32) bool {
 
 var shedCall = wire.NewMethod[Blob, Blob]("keys.shed", vault.RoleNode, wire.Ordinary)
 
-// serveShed returns once this node has destroyed the shards of every secret that the log has closed.
+// serveShed returns once this node has destroyed the shards of every secret that is closed. Its reply names one that
+// it retains although an earlier master secret wraps it, if there is any.
 func (s *Service) serveShed(ctx context.Context, _ *vault.Identity, _ *Blob) (*Blob, error) {
 	if err := s.Log.Barrier(ctx); err != nil {
 		return nil, err
@@ -167,28 +173,46 @@ func (s *Service) serveShed(ctx context.Context, _ *vault.Identity, _ *Blob) (*B
 		return nil, vault.Errorf(vault.Unavailable, "%s is catching up", s.Peers.Self().Name)
 	}
 	held, _ := s.slots.inspect()
-	return new(Blob), s.examine(ctx, s.mismatches(held, func() {}), false)
+	if err := s.examine(ctx, s.mismatches(held, func() {}), false); err != nil {
+		return nil, err
+	}
+	state, release := s.Log.Snapshot()
+	defer release()
+	for name := range s.retained.copied() {
+		b := catalog.Kept(state, name.backup)
+		// Only another history of the log has the wrap of a secret that this one does not carry.
+		if wrap := earlierWrap(s.wrapIn(b), name.secret); b != nil && GenerationOf(wrap.GetWrapped()) < s.ring().InForce() {
+			return &Blob{Items: name.append(nil)}, nil
+		}
+	}
+	return new(Blob), nil
 }
 
-// shedEverywhere reports whether at most two shards of any closed secret are left, as after an erasure (R15).
-func (s *Service) shedEverywhere(ctx context.Context) bool {
+// shedEverywhere reports whether at most two shards of any old secret are left, as after an erasure (R15), and
+// whether that fails since some node retains one.
+func (s *Service) shedEverywhere(ctx context.Context) (done, retained bool) {
 	ctx, cancel := context.WithTimeout(ctx, scrubPatience)
 	defer cancel()
 	members := s.Peers.Members()
-	outcomes := make(chan error, len(members))
+	replies := make(chan *Blob, len(members))
 	for _, node := range members {
 		go func() {
-			_, err := shedCall.Call(ctx, s.Peers.Node(node.NodeID()), new(Blob))
-			outcomes <- err
+			reply, err := shedCall.Call(ctx, s.Peers.Node(node.NodeID()), new(Blob))
+			if err != nil {
+				reply = nil
+			}
+			replies <- reply
 		}()
 	}
 	missed := 0
 	for range members {
-		if <-outcomes != nil {
+		if reply := <-replies; reply == nil {
 			missed++
+		} else if len(reply.Items) > 0 {
+			retained = true
 		}
 	}
-	return missed <= vault.CellFailures
+	return missed <= vault.CellFailures && !retained, retained
 }
 
 // awaitChanges returns true once the commits and redactions that this cell has yet to finish with its twin have ended. They carry wraps.

@@ -29,7 +29,9 @@ type Blob struct {
 	// In a request to destroy: how many backups the cell has removed, these among them.
 	Removed uint64 `protobuf:"varint,2,opt,name=removed,proto3" json:"removed,omitempty"`
 	// And the IDs of those of them that were erased or redacted, end to end.
-	Erased        []byte `protobuf:"bytes,240,opt,name=erased,proto3" json:"erased,omitempty"`
+	Erased []byte `protobuf:"bytes,240,opt,name=erased,proto3" json:"erased,omitempty"`
+	// In the reply to a fetch of no shard: the node has checked its slots, and is not in doubt about its disk.
+	Trusted       bool `protobuf:"varint,10000,opt,name=trusted,proto3" json:"trusted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -85,6 +87,13 @@ func (x *Blob) GetErased() []byte {
 	return nil
 }
 
+func (x *Blob) GetTrusted() bool {
+	if x != nil {
+		return x.Trusted
+	}
+	return false
+}
+
 type WrapReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Wraps         []*catalog.Wrap        `protobuf:"bytes,1,rep,name=wraps,proto3" json:"wraps,omitempty"`
@@ -133,11 +142,12 @@ var File_internal_stores_keys_keys_proto protoreflect.FileDescriptor
 
 const file_internal_stores_keys_keys_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/stores/keys/keys.proto\x12\x0elockvault.keys\x1a\"internal/log/catalog/records.proto\"O\n" +
+	"\x1finternal/stores/keys/keys.proto\x12\x0elockvault.keys\x1a\"internal/log/catalog/records.proto\"j\n" +
 	"\x04Blob\x12\x14\n" +
 	"\x05items\x18\x01 \x01(\fR\x05items\x12\x18\n" +
 	"\aremoved\x18\x02 \x01(\x04R\aremoved\x12\x17\n" +
-	"\x06erased\x18\xf0\x01 \x01(\fR\x06erased\":\n" +
+	"\x06erased\x18\xf0\x01 \x01(\fR\x06erased\x12\x19\n" +
+	"\atrusted\x18\x90N \x01(\bR\atrusted\":\n" +
 	"\tWrapReply\x12-\n" +
 	"\x05wraps\x18\x01 \x03(\v2\x17.lockvault.catalog.WrapR\x05wrapsB5Z3github.com/lockvault/lockvault/internal/stores/keysb\x06proto3"
 

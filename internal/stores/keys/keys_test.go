@@ -63,6 +63,7 @@ func withUpload(t *testing.T, test func(w *world)) {
 		for _, node := range w.net.Nodes {
 			disk := disktest.New()
 			service := w.open(node, disk)
+			require.NoError(t, service.Reconcile(ctx))
 			running.Go(func() { service.Run(ctx) })
 			w.disks, w.services = append(w.disks, disk), append(w.services, service)
 		}

@@ -26,6 +26,7 @@ func (m *Blob) CloneVT() *Blob {
 	}
 	r := new(Blob)
 	r.Removed = m.Removed
+	r.Trusted = m.Trusted
 	if rhs := m.Items; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -103,6 +104,20 @@ func (m *Blob) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Trusted {
+		i--
+		if m.Trusted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xf1
+		i--
+		dAtA[i] = 0x80
 	}
 	if len(m.Erased) > 0 {
 		i -= len(m.Erased)
@@ -201,6 +216,9 @@ func (m *Blob) SizeVT() (n int) {
 	l = len(m.Erased)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Trusted {
+		n += 4
 	}
 	n += len(m.unknownFields)
 	return n
@@ -344,6 +362,26 @@ func (m *Blob) UnmarshalVT(dAtA []byte) error {
 				m.Erased = []byte{}
 			}
 			iNdEx = postIndex
+		case 10000:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Trusted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Trusted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -569,6 +607,26 @@ func (m *Blob) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Erased = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 10000:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Trusted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Trusted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -49,6 +49,19 @@ func (r Reading) here(ctx context.Context) (vault.BackupKey, error) {
 		"key of backup %s: only %d of its %d shards can be read at this site", r.backup.ID(), found, vault.KeyShards)
 }
 
+// byAnySecret is here, but if the current secret's shards are gone it tries those that it has replaced.
+func (r Reading) byAnySecret(ctx context.Context) (vault.BackupKey, error) {
+	key, current := r.here(ctx)
+	if !errors.Is(current, errGone) {
+		return key, current
+	}
+	key, err := r.service.openEarlier(ctx, r.backup)
+	if errors.Is(err, errGone) {
+		return key, current
+	}
+	return key, err
+}
+
 // OpensHere reports whether this site's shards give the key.
 func (r Reading) OpensHere(ctx context.Context) bool {
 	_, err := r.here(ctx)
@@ -76,7 +89,7 @@ func (r Reading) isCurrent(ctx context.Context) bool {
 
 // Key waits for the key. A lack of shards is Damaged only if the key is logged as lost, and the twin still cannot give it.
 func (r Reading) Key(ctx context.Context) (vault.BackupKey, error) {
-	key, err := r.here(ctx)
+	key, err := r.byAnySecret(ctx)
 	if !errors.Is(err, errGone) {
 		return key, err
 	}
@@ -147,7 +160,7 @@ func (s *Service) TwinOpens(ctx context.Context, id vault.BackupID) bool {
 // recoverKey returns a backup's key from whichever site can rebuild it. If neither can, it logs the loss.
 func (s *Service) recoverKey(ctx context.Context, read Reading) (vault.BackupKey, error) {
 	b := read.backup
-	key, ours := read.here(ctx)
+	key, ours := read.byAnySecret(ctx)
 	if ours == nil {
 		return key, nil
 	}
@@ -155,8 +168,10 @@ func (s *Service) recoverKey(ctx context.Context, read Reading) (vault.BackupKey
 	if err == nil {
 		return key, nil
 	}
-	if key, found := s.openEarlier(ctx, b); found {
-		return key, nil
+	if vault.Transient(ours) { // the current secret's holders may be silent for good
+		if key, err := s.openEarlier(ctx, b); err == nil {
+			return key, nil
+		}
 	}
 	switch {
 	case vault.KindOf(err) == vault.NotFound && s.isHeldBack(b.ID()) && vault.KindOf(ours) == vault.Damaged:

@@ -19,7 +19,9 @@ import (
 //   - This node has seen the log close the secret, or was given the shard, and the cell has all of its twin's records.
 //     Before that, an old log may time out an upload that became a backup, or replace a secret that the right disks name.
 //   - The shard was found on the disk, the cell is a whole copy, and the log has what took the shard's place:
-//     the end of its upload or group, or another secret that opens the key.
+//     the end of its upload or group, or another secret.
+//
+// In the last two cases, a secret in whose place a kept backup has another needs a further proof: see closable.
 
 // judgePause is how often a node that keeps shards in doubt looks whether its cell has come further.
 const judgePause = time.Second
@@ -59,22 +61,34 @@ func (s *Service) destroyProved(ctx context.Context, suspects []secretName, onDi
 	level := min(before, s.trust())
 
 	var proved, found, kept []secretName
+	var replaced []replacedShard
+	s.retained.forget(suspects)
 	s.doubts.mu.Lock()
 	if s.doubts.onDisk == nil {
 		s.doubts.onDisk = map[secretName]bool{}
 	}
 	for _, name := range suspects {
 		isFound := onDisk || s.doubts.onDisk[name]
-		switch delete(s.doubts.onDisk, name); {
-		case s.mustKeep(state, s.keysOf(state, name.backup), name):
-		case level >= compared && !isFound, keyUnwanted(state, name.backup):
+		delete(s.doubts.onDisk, name)
+		b := s.keysOf(state, name.backup)
+		if s.mustKeep(state, b, name) {
+			continue
+		}
+		isJudged := level == whole || level == compared && !isFound
+		if isFound || !isJudged {
+			s.doubts.onDisk[name] = isFound
+		}
+		switch successor := s.wrapIn(b); {
+		case keyUnwanted(state, name.backup):
 			proved = append(proved, name)
+		case !isJudged:
+			kept = append(kept, name)
+		case b != nil && (isFound || successor.GetSecret() != name.secret):
+			replaced = append(replaced, replacedShard{name, successor})
+		case isFound:
+			found = append(found, name)
 		default:
-			if s.doubts.onDisk[name] = isFound; level == whole {
-				found = append(found, name)
-			} else {
-				kept = append(kept, name)
-			}
+			proved = append(proved, name)
 		}
 	}
 	if len(kept) > 0 {
@@ -83,7 +97,7 @@ func (s *Service) destroyProved(ctx context.Context, suspects []secretName, onDi
 	}
 	s.doubts.mu.Unlock()
 
-	proved = append(proved, s.superseded(ctx, state, found)...)
+	proved = slices.Concat(proved, s.closable(ctx, replaced), ended(state, found))
 	if err := s.slots.destroy(proved); err != nil {
 		return err
 	}
@@ -95,24 +109,14 @@ func (s *Service) destroyProved(ctx context.Context, suspects []secretName, onDi
 	return nil
 }
 
-// superseded returns those of some closed secrets in whose place the log has something.
-func (s *Service) superseded(ctx context.Context, state rsm.Reader, names []secretName) (proved []secretName) {
+// ended returns those of some secrets, whose backups are not kept, of which the log has the upload's or group's end.
+func ended(state rsm.Reader, names []secretName) (proved []secretName) {
 	var unknown []secretName
-	for some := range slices.Chunk(names, repairsAtOnce) {
-		reads := map[secretName]Reading{}
-		for _, name := range some {
-			if b := catalog.Kept(state, name.backup); b != nil {
-				reads[name] = s.StartRead(b)
-			} else if catalog.Ended(state, name.backup) {
-				proved = append(proved, name)
-			} else {
-				unknown = append(unknown, name)
-			}
-		}
-		for name, read := range reads {
-			if _, err := read.Key(ctx); err == nil {
-				proved = append(proved, name)
-			}
+	for _, name := range names {
+		if catalog.Ended(state, name.backup) {
+			proved = append(proved, name)
+		} else {
+			unknown = append(unknown, name)
 		}
 	}
 	secrets := make([]uint64, len(unknown))

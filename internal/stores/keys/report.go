@@ -21,6 +21,9 @@ const (
 	maxLacksListed = 1 << 14
 )
 
+const retainedWarning = "key shards that repair has replaced are kept, since too few of the new ones lie on nodes " +
+	"that answer and are sure of their disks"
+
 var lacksCall = wire.NewMethod[Blob, Blob]("keys.lacks", vault.RoleNode, wire.Ordinary)
 
 // ownLacks returns the first keys of which this node awaits a shard, in order.
@@ -105,6 +108,9 @@ func (s *Service) askLacks(ctx context.Context, patience time.Duration) (lackers
 func (s *Service) reportRepairs(report *api.NodeReport) {
 	if own := max(s.ownRepairs.Load(), int64(s.lacking.add())); own > 0 {
 		report.Problems = append(report.Problems, fmt.Sprintf("it has lost its shards of %d backup keys, which are being rewritten", own))
+	}
+	if s.retained.count() > 0 {
+		report.Warnings = append(report.Warnings, retainedWarning)
 	}
 	cell := report.Cell
 	if cell == nil {

@@ -45,15 +45,15 @@ func (s *Service) foundOf(id vault.BackupID) (names []secretName) {
 // foundWrap returns a wrap of the key under such a secret, or nil. While the log's own secret opens the key it
 // returns none, since the others are being destroyed.
 func (s *Service) foundWrap(ctx context.Context, b *catalog.Backup, key *vault.BackupKey) (*catalog.Wrap, error) {
-	if !b.Keyless(s.Peers.Self().SiteID()) && (len(s.foundOf(b.ID())) == 0 || s.opens(ctx, b)) {
+	if !b.Keyless(s.Peers.Self().SiteID()) && (len(s.foundOf(b.ID())) == 0 || s.StartRead(b).OpensHere(ctx)) {
 		return nil, nil //nolint:nilnil // it needs a fresh secret
 	}
-	return s.searches.Do(ctx, namedKey{id: b.ID(), key: *key}, 1)
-}
-
-func (s *Service) opens(ctx context.Context, b *catalog.Backup) bool {
-	_, err := s.StartRead(b).Key(ctx)
-	return err == nil
+	wrap, err := s.searches.Do(ctx, namedKey{id: b.ID(), key: *key}, 1)
+	// The log still has that secret's wrap, perhaps under an old master secret, which would go on opening it (R32).
+	if earlierWrap(s.wrapIn(b), wrap.GetSecret()) != nil {
+		return nil, err
+	}
+	return wrap, err
 }
 
 // searchFound wraps each key for which the cell's nodes have found all six shards of one secret.

@@ -24,8 +24,8 @@ type rewriting struct {
 	err    error
 }
 
-// Rewrite wraps a backup's key under a fresh secret at this site, and closes the
-// old one (R14). If this site cannot rebuild the key, it asks the twin, and if that cannot either, logs the loss.
+// Rewrite wraps a backup's key under a fresh secret at this site. The holders of the old one then
+// close it if they can (R14). If this site cannot rebuild the key, it asks the twin, and if that cannot either, logs the loss.
 func (s *Service) Rewrite(ctx context.Context, b *catalog.Backup) error {
 	ctx, cancel := context.WithTimeout(ctx, rewriteTime)
 	defer cancel()
@@ -96,6 +96,8 @@ func (s *Service) renew(ctx context.Context, keys []*rewriting) {
 		return
 	}
 
+	s.carryEarlier(ctx, keys)
+
 	// An erasure that came before these shards has not destroyed them. They are useless unless the wrap is logged.
 	behind := s.Log.Barrier(ctx)
 	for _, r := range keys {
@@ -104,7 +106,6 @@ func (s *Service) renew(ctx context.Context, keys []*rewriting) {
 		}
 	}
 	s.revise(ctx, unfailed(keys), func(r *rewriting) *catalog.Command {
-		r.wrap.Earlier = s.earlierWraps(r.backup)
 		return catalog.ToSwitchSecret(r.backup.ID(), r.wrap)
 	})
 }

@@ -17,7 +17,6 @@ const (
 	AuditIdle   = auditIdle
 	OrphanAge   = orphanAge
 	LeastMerged = leastMerged
-	LapseMemory = lapseMemory
 	LeastGap    = leastGap
 )
 

@@ -88,8 +88,9 @@ func (s *Service) refilling() bool {
 // them lets the copy finish. So it waits neither for that end nor for room to spare: it writes into the headroom, which
 // copies leave alone meanwhile, and has the old shards dropped whenever that is used up.
 func (s *Service) widenForRoom(ctx context.Context, groups [][]*packdir.Pack) error {
-	atTwin := !s.mayMerge()
+	atTwin, guarded := !s.mayMerge(), s.onTrusted
 	if atTwin {
+		guarded = func(write shard.Writer) shard.Writer { return write }
 		// Other disks may yet take these ones' places, and lack the new shards. That loses nothing which the twin has.
 		groups = slices.DeleteFunc(groups[:min(len(groups), maxAskedOfTwin)], func(group []*packdir.Pack) bool { return !s.twinKeepsMembers(ctx, group[0]) })
 	}
@@ -103,11 +104,11 @@ func (s *Service) widenForRoom(ctx context.Context, groups [][]*packdir.Pack) er
 			return sum
 		}
 		slices.SortStableFunc(groups, func(a, b []*packdir.Pack) int { return cmp.Compare(roomOf(a), roomOf(b)) })
-		widened, err := s.widenSome(ctx, groups[:min(len(groups), batchPacks)], s.packs.Cell().WriteCopyIfFits)
+		widened, err := s.widenSome(ctx, groups[:min(len(groups), batchPacks)], guarded(s.packs.Cell().WriteCopyIfFits))
 		if vault.KindOf(err) == vault.Full && widened == 0 && compacted && s.config.Peers.Map().Level() >= vault.GuardLevel {
 			// The copies of 0.6.0 left no room. One pack at a time, so that the next relieves the nodes which this one fills.
 			var failed error
-			widened, failed = s.widenSome(ctx, groups[:1], s.packs.Cell().WriteWidened)
+			widened, failed = s.widenSome(ctx, groups[:1], guarded(s.packs.Cell().WriteWidened))
 			err = cmp.Or(failed, err)
 		}
 		full := vault.KindOf(err) == vault.Full

@@ -86,8 +86,8 @@ func (s *Service) newRound() *round {
 		for id := range reply.missingPacks {
 			r.lacking[id] = true
 		}
-		// The right disk would lack what moves to the wrong one.
-		if node.Id != s.self.Id && (!reply.Lapsed || fewDoubtful(replies)) {
+		// A move to a node in doubt may free nothing: see dropOrphans.
+		if node.Id != s.self.Id && (!reply.Lapsed || fewDoubtful(replies) || s.refilling()) {
 			r.rooms[node.Id] = reply.Room
 		}
 	}
@@ -207,7 +207,8 @@ func (r *round) offer(ctx context.Context, held []shard.Held, pressed bool) (err
 			return gone
 		})
 		if !r.compared() { // compaction then keeps all that has no place, but this node has just seen where these went
-			err = errors.Join(err, r.dropOrphans(ctx, taken))
+			_, failed := r.dropOrphans(ctx, taken)
+			err = errors.Join(err, failed)
 		}
 		if r.space.Free > r.space.Used/roundPart {
 			r.clients.Rest(ctx, time.Since(began))

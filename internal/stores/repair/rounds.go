@@ -67,7 +67,9 @@ func (s *Service) keepRepaired(ctx context.Context) {
 		found.scarcity = kept.scarcityOf(found, stalled)
 		fitting := kept.fitting(found.jobs, found.standby, onlyUrgent)
 		found.jobs, found.waiting = fitting, len(found.jobs)-len(fitting)
-		s.warn(ctx, "noting that shards were gone failed", s.noteLapse(found.absent))
+		if found.absent {
+			s.config.Doubt.NoteLack()
+		}
 		s.health.set(found, rescans, version)
 		if changed || found.stranded != last.stranded {
 			lastHeadway = start

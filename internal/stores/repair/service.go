@@ -20,6 +20,7 @@ import (
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
+	"github.com/lockvault/lockvault/internal/stores/doubt"
 	"github.com/lockvault/lockvault/internal/stores/packs"
 	"github.com/lockvault/lockvault/internal/stores/shard"
 )
@@ -39,6 +40,8 @@ type Config struct {
 	Logger *slog.Logger
 	Packs  *packs.Service
 	Index  Index
+	// Doubt, which may be nil, knows whether the node may be on the wrong disk.
+	Doubt *doubt.Disk
 	// Compared reports whether the cell has all of its twin's records. Without it, the log is taken to be current.
 	Compared func() bool
 	// Proven, if set, reports whether a cell that has yet to meet its twin has shown by its marks that it lacks nothing.
@@ -68,8 +71,8 @@ type Service struct {
 	missingChanged               pace.Bell
 	placed                       atomic.Bool // a pack was registered or moved since the last audit
 	health                       health
-	dead                         sinceFile // it has held dead bytes that are due
-	lapse                        sinceFile // it has lacked shards that were its own
+	retainedUnder                atomic.Pointer[custody] // set if the last compaction retained orphans
+	dead                         sinceFile               // it has held dead bytes that are due
 	awaited                      awaited
 	ushering, taking             pace.Lock // held while an offer is passed on, and while one is taken up
 }
@@ -83,7 +86,7 @@ func New(config Config) *Service {
 	}
 	s.life, s.stop = context.WithCancel(context.Background())
 	s.dead.load(s.store.FS, s.store.FS.PathJoin(s.store.Dir, "dead-since"), config.Clock)
-	s.lapse.load(s.store.FS, s.store.FS.PathJoin(s.store.Dir, "lapsed-since"), config.Clock)
+	s.takeUpLapse()
 	s.packs.OnDamage(s.rescan)
 	s.rescan()
 	config.Log.Watch(rsm.Packdir, s.see)

@@ -22,6 +22,7 @@ import (
 	"github.com/lockvault/lockvault/internal/log/packdir"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
+	"github.com/lockvault/lockvault/internal/stores/doubt"
 	"github.com/lockvault/lockvault/internal/stores/packs"
 	"github.com/lockvault/lockvault/internal/stores/repair"
 	"github.com/lockvault/lockvault/internal/tools/disktest"
@@ -42,6 +43,7 @@ type Cluster struct {
 // Node is one node, whose disk outlasts its services.
 type Node struct {
 	*packs.Service
+	Doubt    *doubt.Disk
 	Repair   *repair.Service
 	Peer     *testnet.Node
 	Log      laggingLog
@@ -161,9 +163,10 @@ func (c *Cluster) Start(i int) {
 		Level: func() vault.Level { return n.Peer.Map().Level() },
 	})
 	require.NoError(c, err)
+	n.Doubt = doubt.Open(doubt.Config{FS: n.FS, Folders: []string{n.FS.PathDir(n.Dir)}, Logger: logger})
 	upkeep := repair.New(repair.Config{
 		Peers: n.Peer, Server: n, Log: &n.Log, Clock: wall, Logger: logger, Packs: service, Index: &c.Index[n.Peer.Self().Site], Reached: c.reached,
-		MaxJobs: n.MaxJobs,
+		MaxJobs: n.MaxJobs, Doubt: n.Doubt,
 	})
 	ctx, cancel := context.WithCancel(c.Context())
 	var running sync.WaitGroup

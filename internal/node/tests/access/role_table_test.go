@@ -89,6 +89,7 @@ var mayCall = map[string]string{
 	"quota.list":            "source restore compliance auditor admin",
 	"quota.set":             "admin",
 	"quota.usage":           "source auditor admin",
+	"disk.accept":           "admin",
 	"rebuild.accept":        "admin",
 	"rehearsal.record":      "restore",
 	"request.ticket":        "source restore compliance auditor admin",

@@ -1,0 +1,48 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/stores/doubt"
+)
+
+const doubtWarning = "the disk is not the one that was there before, or has lacked shards: if it is the right one and the " +
+	"former is gone for good, run lockvault node accept-disk"
+
+// openDoubt finds out whether the node's folders are those that it last ran on. They must exist.
+func (n *node) openDoubt() {
+	n.doubt = doubt.Open(doubt.Config{
+		FS: n.host.FS, Folders: []string{n.config.DataDir, n.keyDir()}, Mark: n.mark, Logger: n.logger,
+	})
+	n.jobs = append(n.jobs, func(ctx context.Context) error {
+		n.doubt.Run(ctx, n.loggedRunTime)
+		return nil
+	})
+	n.reporters = append(n.reporters, func(report *api.NodeReport) {
+		if report.Doubt = n.doubt.ID(); report.Doubt != 0 {
+			report.Warnings = append(report.Warnings, doubtWarning)
+		}
+	})
+	api.AcceptDisk.Handle(n.server, n.acceptDisk)
+}
+
+func (n *node) loggedRunTime() (elapsed time.Duration) {
+	n.cell.View(func(state rsm.Reader) { elapsed = time.Duration(catalog.Now(state).RunTime) })
+	return elapsed
+}
+
+// acceptDisk makes the entry in the audit trail first, since the word lets repair destroy shards.
+func (n *node) acceptDisk(ctx context.Context, from *vault.Identity, request *api.AcceptDiskRequest) (*api.Empty, error) {
+	if request.Doubt != 0 && request.Doubt == n.doubt.ID() {
+		event := &catalog.Event{Action: "accept-disk", By: from.Name, Detail: n.peers.Self().Name}
+		if err := n.twin.Note(ctx, request.Doubt, event); err != nil {
+			return nil, err
+		}
+	}
+	return new(api.Empty), n.doubt.Accept(request.Doubt)
+}

@@ -1,0 +1,190 @@
+package keys
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/pace"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/log/catalog"
+)
+
+// A repair logs a new secret wherever it can store one, which may be on nodes that run on the wrong disks. When the
+// right disks come back, those shards are gone. So the log's switch does not close the secret that it replaces. Each
+// holder destroys its shard only once it has itself opened the key with the new secret, from four nodes that are not
+// in doubt. Whatever disks return, some secret then has four shards, and its wrap is in the log (R14).
+
+const (
+	// trustTimeout is how long a node has to say that it is not in doubt.
+	trustTimeout = 2 * time.Second
+	// A node looks whether the shards that it has retained may go every retainedPause, or retainedRest times as
+	// long as one look takes, if that is more.
+	retainedPause = 2 * time.Second
+	retainedRest  = 50
+)
+
+// isTrusted reports whether this node has compared its slots with the log, and is not in doubt.
+func (s *Service) isTrusted() bool { return s.audited.Load() && !s.Doubt.InDoubt() }
+
+// noteAudit takes the outcome of a comparison of all the slots with the log. What a node loses once it has caught up
+// is rot, and no sign of another disk.
+func (s *Service) noteAudit(anyLacking bool) {
+	if anyLacking && (!s.audited.Load() || s.trust() != whole) {
+		s.Doubt.NoteLack()
+	}
+	s.audited.Store(true)
+}
+
+// nodeSet is some of a cell's nodes.
+type nodeSet map[uint32]bool
+
+// holdEnough reports whether four of a secret's holders are in the set.
+func (set nodeSet) holdEnough(holders []uint32) bool {
+	count := 0
+	for _, node := range holders {
+		if set[node] {
+			count++
+		}
+	}
+	return count >= vault.KeyDataShards
+}
+
+// trustedNodes returns the nodes that say, after the call, that they are not in doubt. One that is silent is in
+// doubt, and so is one of release 0.8.0, which cannot tell.
+func (s *Service) trustedNodes(ctx context.Context) nodeSet {
+	trusted, _ := s.trustPolls.Do(ctx, struct{}{}, 1) // after an error none is
+	return trusted
+}
+
+func (s *Service) pollTrust(ctx context.Context, askers []struct{}) ([]nodeSet, error) {
+	ctx, cancel := context.WithTimeout(ctx, trustTimeout)
+	defer cancel()
+	var (
+		all sync.WaitGroup
+		mu  sync.Mutex
+	)
+	trusted := nodeSet{}
+	for _, node := range s.Peers.Members() {
+		if !s.Peers.Alive(node.NodeID()) {
+			continue
+		}
+		all.Go(func() {
+			if reply, err := fetchCall.Call(ctx, s.Peers.Node(node.NodeID()), new(Blob)); err == nil && reply.Trusted {
+				mu.Lock()
+				defer mu.Unlock()
+				trusted[node.Id] = true
+			}
+		})
+	}
+	all.Wait()
+	return slices.Repeat([]nodeSet{trusted}, len(askers)), nil
+}
+
+// replacedShard is this node's shard of a kept backup's secret, in whose place the log has another.
+type replacedShard struct {
+	name secretName
+	// successor is the wrap that the log names now.
+	successor *catalog.Wrap
+}
+
+// closable returns those of some shards whose successors open their keys from nodes that are not in doubt.
+// It retains the others.
+func (s *Service) closable(ctx context.Context, shards []replacedShard) (proved []secretName) {
+	if len(shards) == 0 {
+		return nil
+	}
+	// A node that is trusted now has been on one disk since it stored its shard of a wrap that was logged before.
+	trusted := s.trustedNodes(ctx)
+	order := slices.DeleteFunc(s.askingOrder(), func(node vault.NodeID) bool { return !trusted[uint32(node)] })
+	for some := range slices.Chunk(shards, idleRepairStep) {
+		var tried []replacedShard
+		var wanted []wrapOf
+		for _, shard := range some {
+			if trusted.holdEnough(shard.successor.GetNodes()) {
+				tried, wanted = append(tried, shard), append(wanted, wrapOf{shard.name.backup, shard.successor})
+			} else {
+				s.retained.add(shard)
+			}
+		}
+		for i, got := range s.collectFrom(ctx, order, wanted) {
+			if shard := tried[i]; s.opensWith(shard.name.backup, shard.successor, got) {
+				proved = append(proved, shard.name)
+			} else {
+				s.retained.add(shard)
+			}
+		}
+	}
+	return proved
+}
+
+func (s *Service) opensWith(id vault.BackupID, wrap *catalog.Wrap, got gathered) bool {
+	if got.isShort() {
+		return false
+	}
+	_, err := s.unwrap(id, got.shards, wrap.GetWrapped())
+	return err == nil
+}
+
+// retained has the replaced shards that this node keeps, each with the holders of its successor.
+type retained struct {
+	mu     sync.Mutex
+	shards map[secretName]catalog.Placement
+	added  pace.Bell
+}
+
+func (r *retained) add(shard replacedShard) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.shards[shard.name] = catalog.PlacementOf(shard.successor)
+	r.added.Ring()
+}
+
+func (r *retained) forget(names []secretName) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, name := range names {
+		delete(r.shards, name)
+	}
+}
+
+func (r *retained) count() int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return len(r.shards)
+}
+
+func (r *retained) copied() map[secretName]catalog.Placement {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return maps.Clone(r.shards)
+}
+
+// watchRetained has each retained shard examined again once enough of its successor's holders are trusted.
+func (s *Service) watchRetained(ctx context.Context) {
+	for pause := retainedPause; pace.Sleep(ctx, pause); {
+		if s.retained.count() == 0 {
+			select {
+			case <-ctx.Done():
+			case <-s.retained.added:
+			}
+			continue
+		}
+		trusted := s.trustedNodes(ctx)
+		began := time.Now()
+		var gone []secretName
+		var due []vault.BackupID
+		for name, holders := range s.retained.copied() {
+			if !slices.Contains(s.slots.secrets(name.backup), name.secret) {
+				gone = append(gone, name)
+			} else if trusted.holdEnough(holders[:]) {
+				due = append(due, name.backup)
+			}
+		}
+		s.retained.forget(gone)
+		s.noticed.add(due...)
+		pause = max(retainedPause, retainedRest*time.Since(began))
+	}
+}

@@ -1,0 +1,17 @@
+# KE1: A rolling start on wrong disks destroyed keys
+
+Fixed. A replaced secret stays until its successor opens the key from four nodes that cannot be on the wrong disks.
+
+**Who found it.** A tester (a model), on 0.8.0.
+
+**How it showed.** Four nodes of each site restarted in turn on empty folders. With the right disks back, up to 250 of 300 locked backups had no key at either site.
+
+**Cause.** Repair destroyed the old secret as soon as the log named a new one. It preferred the holders that had given the old secret, but after one rewrite a node on a wrong disk was such a holder.
+
+**Fix.** [Doubt about disks](../doubt-about-disks.md). Each holder proves the successor before it destroys its shard, and the log carries every wrap that may be needed. Readers fall back on those wraps.
+A rotation waits for a kept secret. An erasure destroys it with the rest. It all works at format level 4.
+
+**Tests.** Those of `node/tests/wrongdisks`, of which the five for KE1, KE2 and KE8 fail on 0.8.0, and `TestR32_ARotationIsIncompleteWhileAnOldSecretIsKept`. The simulation's kind `wrong` failed on 0.8.0 in two seeds of four, among them the one that `go test` runs.
+
+**Cost.** Each holder of a replaced secret fetches four shards of the new one. A start writes three small files. An administrator runs `node accept-disk` after a swap, or has a warning for a week.
+A kept secret takes 64 bytes on each holder, and about 85 in the backup's record.

@@ -1,0 +1,51 @@
+# Doubt about disks
+
+## The problem
+
+A node that starts on an empty mount point looks like one with a new disk, and repair refills it. If the right disk then comes back, all that was written meanwhile is gone.
+That is harmless where repair only adds. It loses data where upkeep also destroys: a key's old secret, a merged pack's members, and a shard that has moved.
+
+[D32](bugs/D32-repairs-on-the-wrong-disks.md) chose better nodes for the new secret. A tester (a model) then lost up to 250 of 300 locked backups with another order of events ([KE1](bugs/KE1-rolling-start-destroys-keys.md)), and 140 of 500 with one slow host ([KE2](bugs/KE2-hedged-repair-destroys-keys.md)).
+So no choice of nodes is enough. The rule has to stand where the shard is destroyed.
+
+## The rule
+
+What a node in doubt holds counts for nothing when something else is to be destroyed. A node that is not in doubt is on the disk that stays.
+So each destruction leaves enough shards on disks that stay, and by induction the right disks always have one readable copy.
+
+## Who is in doubt
+
+| Option | Verdict |
+| --- | --- |
+| A node that has lacked its shards, as in 0.8.0 | Not enough. A node that is down for 20 s has all its shards moved away, and lacks nothing on an empty disk. It stays as the fallback for a lost state folder. |
+| Each disk's identity in the cell's log | It needs level 5, and the log itself goes back with the disks. |
+| A stamp in the node's folders and in its state folder | Chosen. It needs no log and no format level. A count that rises hourly also shows old copies. |
+
+The doubt is a countdown in the stamp, and runs by the cell's logged run time while the node is up. `node accept-disk` ends it. The request names the disk's random number, so it needs no ticket: a late one is refused by any later disk.
+
+## Who closes a secret
+
+| Option | Verdict |
+| --- | --- |
+| Refuse the switch unless four new holders are trusted | With five new disks no key could be repaired for a week. |
+| The log marks the old secret as kept, and a new command closes it | It needs level 5, so clusters would go on losing keys until `upgrade finish`. The leader would have to search the catalog for such keys. |
+| Each holder keeps its shard until it has opened the key with the successor, from trusted nodes | Chosen. Nothing in the log changes, except that `earlier` is not cut to four while it may be needed. The proof is a real read, so it also covers a bad write. |
+
+It costs each holder of a replaced secret four fetched shards, in batches, and one empty call to each cellmate for each batch. Commits pay nothing.
+
+## What I had guessed wrong
+
+I took moves of pack shards to be safe, since they add a copy before they drop one. The test for a node that was long down then lost a pack at both sites in two runs of three.
+The right disks still had the shards, and their first compaction dropped them, because the log named other nodes. Such a shard is now retained, cut like any other so that it keeps no erased bytes, and handed to its heir if that lacks it.
+
+I also took the log's seats to matter only with six wrong disks. Four are enough if all four vote ([KE8](bugs/KE8-seats-and-shards-on-wrong-disks.md)).
+
+I had a leaving node wait until it kept no replaced shard. The history check then hung: it empties disks, and later replaces a node, as the runbook of 0.8.0 allows. So a removal does not wait.
+
+## Limits
+
+- A node that an operator removes takes its shards of kept secrets with it, as a failed disk would.
+- A backup that is made meanwhile has shards only on the wrong disks.
+- A node of 0.8.0 still destroys its shard at the switch. Below level 3 the log carries no earlier wraps.
+- An image of a whole machine brings its own state folder, and so is in doubt only if it lacks shards.
+- A kept secret can have four shards on discarded disks, which no erasure reaches. `status` names the nodes in doubt, and the runbook asks for `accept-disk` before the next swap.
