@@ -37,6 +37,7 @@ func init() {
 		"keys":      {strike: (*striker).backAndForward, keysApart: true, witnesses: true},
 		"turns":     {strike: (*striker).sitesInTurn, lasts: 2 * stormFor, witnesses: true},
 		"unmounted": {strike: (*striker).unmount, keysApart: true},
+		"wrong":     {strike: (*striker).wrongDisks, lasts: 6 * stormFor},
 		"reshape":   {strike: (*striker).reshapeUnderFaults},
 		"regrow":    {strike: (*striker).reshapeAndPutBack, lasts: 2 * stormFor, witnesses: true},
 		"away":      {strike: (*striker).sitesGoAway, lasts: 3 * stormFor},
