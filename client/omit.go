@@ -13,7 +13,7 @@ import (
 // omit has a snapshot leave out what the options ask. If the cases' paths cannot be had, it fails rather than bring them back.
 func (c *Client) omit(ctx context.Context, s *snapshot.Snapshot, options ReadOptions) error {
 	if !options.WithoutCases {
-		return s.Omit(options.Exclude, nil)
+		return s.Omit(options.Exclude, nil, options.overwritten)
 	}
 	request := &api.CasesInRequest{Backup: s.Backup.Id, Paths: cleanPaths(options.Paths), Places: true}
 	reply, err := api.CasesIn.Call(ctx, c.routeTo(s.ID()).With(remote.Query), request)
@@ -30,7 +30,7 @@ func (c *Client) omit(ctx context.Context, s *snapshot.Snapshot, options ReadOpt
 	for _, place := range reply.Places {
 		places = append(places, string(place))
 	}
-	if err := s.Omit(options.Exclude, places); err != nil || options.LeftOut == nil {
+	if err := s.Omit(options.Exclude, places, options.overwritten); err != nil || options.LeftOut == nil {
 		return err
 	}
 	selection, err := s.Select(options.Paths...)
@@ -43,4 +43,14 @@ func (c *Client) omit(ctx context.Context, s *snapshot.Snapshot, options ReadOpt
 	}
 	options.LeftOut(files, reply.References)
 	return nil
+}
+
+// tellUnmatched follows a reading that has come to its end.
+func (o ReadOptions) tellUnmatched(s *snapshot.Snapshot) {
+	if o.Unmatched == nil {
+		return
+	}
+	for _, pattern := range s.Omitted.Unmatched() {
+		o.Unmatched(pattern)
+	}
 }

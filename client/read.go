@@ -38,7 +38,9 @@ type ReadOptions struct {
 	// relative to the backup's top or absolute on its source. One that is not there is NotFound.
 	Paths []string
 	// Exclude has patterns of what to leave out, as in a Filter. Delete spares that too.
-	Exclude []string
+	// Unmatched, if set, gets at the end each of them that has left nothing out.
+	Exclude   []string
+	Unmatched func(pattern string)
 	// WithoutCases leaves out the files of open and retained erasure cases likewise. If it cannot be told which those are,
 	// nothing is read. LeftOut, if set, then gets how many files that is, and the cases' references.
 	WithoutCases bool
@@ -60,7 +62,8 @@ type ReadOptions struct {
 	// Opened, if set, gets the backup's listing before anything is read. It may be Incomplete.
 	Opened func(*Listing)
 
-	wasParked bool // see snapshot.Config
+	wasParked   bool   // see snapshot.Config
+	overwritten string // see snapshot.Snapshot.Omit
 }
 
 // Read gives each entry of a backup to visit, in path order, with a file's verified
@@ -160,7 +163,11 @@ func (c *Client) withSelection(ctx context.Context, id BackupID, options ReadOpt
 	if err != nil {
 		return s.Finish(err)
 	}
-	return use(s, selection)
+	if err := use(s, selection); err != nil {
+		return err
+	}
+	options.tellUnmatched(s)
+	return nil
 }
 
 func (c *Client) openBackup(ctx context.Context, id BackupID, options ReadOptions) (*snapshot.Snapshot, error) {

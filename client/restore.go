@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 
 	"github.com/lockvault/lockvault/internal/client/restore"
 	"github.com/lockvault/lockvault/internal/client/snapshot"
@@ -70,7 +71,7 @@ const (
 // out of reach may have all of it.
 func (c *Client) Restore(ctx context.Context, id BackupID, dest string, options RestoreOptions) (_ Restored, failure error) {
 	defer giveKind(&failure)
-	s, err := c.openBackup(ctx, id, options.ReadOptions)
+	s, err := c.openBackup(ctx, id, options.readFor(dest))
 	if KindOf(err) == NotFound && !options.DryRun {
 		err = restore.Discard(dest, id, err)
 	}
@@ -79,6 +80,13 @@ func (c *Client) Restore(ctx context.Context, id BackupID, dest string, options 
 	}
 	defer s.Close()
 	return restoreSnapshot(s, dest, options)
+}
+
+func (o RestoreOptions) readFor(dest string) ReadOptions {
+	if o.Overwrite || o.Delete {
+		o.overwritten = dest
+	}
+	return o.ReadOptions
 }
 
 func restoreSnapshot(s *snapshot.Snapshot, dest string, options RestoreOptions) (Restored, error) {
@@ -93,6 +101,9 @@ func restoreSnapshot(s *snapshot.Snapshot, dest string, options RestoreOptions) 
 		Delete: options.Delete, Confirm: options.Confirm, DryRun: options.DryRun, NumericOwners: options.NumericOwners, Changed: options.Changed,
 		Keep: options.keep, AnyFolder: options.AnyFolder,
 	})
+	if err == nil || errors.Is(err, ErrPathsMissed) {
+		options.tellUnmatched(s)
+	}
 	return result, withKind(err)
 }
 

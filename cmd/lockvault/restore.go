@@ -134,11 +134,15 @@ func (a *app) noteLeftOut(files uint64, cases []string) {
 	}
 }
 
+func (a *app) noteUnmatched(pattern string) {
+	a.note("--exclude %s matched nothing", human.Name(pattern))
+}
+
 func (a *app) readFlags(command *cobra.Command, options *client.ReadOptions) {
 	// Gains a restore that goes first (in a storm of 200, ten such took 0.26 s and all 1.68 s: journal/figures-before-0.8.0.md). Off, since it holds up all
 	// other restores. Turn it on when a few machines must be back before the rest. See journal/restore-storm.md.
 	command.Flags().BoolVar(&options.Critical, "critical", false, "go ahead of other restores, if the credential has the restore role or is for recovery")
-	options.Opened, options.LeftOut = a.noteIncomplete, a.noteLeftOut
+	options.Opened, options.LeftOut, options.Unmatched = a.noteIncomplete, a.noteLeftOut, a.noteUnmatched
 	command.PreRun = func(*cobra.Command, []string) {
 		if !options.Critical {
 			return
@@ -180,6 +184,8 @@ func (a *app) restore(ctx context.Context, c *client.Client, id client.BackupID,
 // showRestore runs a restore, which also returns the open cases that it bears on, and says what came of it.
 func (a *app) showRestore(dest string, options client.RestoreOptions, run func(client.RestoreOptions) (client.BackupID, client.Restored, []string, error)) error {
 	incomplete, leftOut := false, uint64(0)
+	var unmatched []string
+	options.Unmatched = func(pattern string) { unmatched = append(unmatched, pattern) }
 	options.LeftOut = func(files uint64, cases []string) { leftOut = files; a.noteLeftOut(files, cases) }
 	options.Opened = func(l *client.Listing) { incomplete = l.Incomplete; a.noteIncomplete(l) }
 	// The bar starts late, since it would draw over a question.
@@ -197,6 +203,9 @@ func (a *app) showRestore(dest string, options client.RestoreOptions, run func(c
 	id, result, cases, err := run(options)
 	if bar().Stop(); err != nil && result.Missed == 0 {
 		return err
+	}
+	for _, pattern := range unmatched {
+		a.noteUnmatched(pattern)
 	}
 	if of := result.Renumbered; of.Count > 0 {
 		a.note("%s got owners by name, such as %s: %v. --numeric-owner keeps the numbers", human.Count(of.Count, "path"), showPath(of.Path), of.Why)

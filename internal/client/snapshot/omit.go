@@ -12,33 +12,32 @@ import (
 // Omission is what a reader leaves out of a backup. A folder goes with all that is in it, but the top itself stays.
 // A nil one leaves nothing out.
 type Omission struct {
-	top      string
-	patterns *source.Patterns
+	patterns *source.Exclusions
 	places   Selection
 	name     string
 }
 
-// Omit has Entries pass over what some patterns exclude, as they would from a backup, and over some places in the tree.
-// It comes before any reading.
-func (s *Snapshot) Omit(exclude []string, places []string) error {
+// Omit has every reader pass over what some patterns exclude, and over some places in the tree. It comes before any
+// reading. overwritten is the folder that a restore is to overwrite, or "".
+func (s *Snapshot) Omit(exclude, places []string, overwritten string) error {
 	if len(exclude)+len(places) == 0 {
 		return nil
 	}
-	patterns, err := source.ParsePatterns(exclude)
+	layout, err := s.Layout()
+	if err != nil {
+		return s.Finish(err)
+	}
+	patterns, err := source.NewExclusions(exclude, layout, overwritten)
 	if err != nil {
 		return err
 	}
-	origin := s.Manifest.Origin()
-	o := &Omission{top: "/" + origin.Top, patterns: patterns}
-	if origin.Windows {
-		o.top = origin.Top
-	}
+	o := &Omission{patterns: patterns}
 	for _, place := range slices.SortedFunc(slices.Values(places), tree.Compare) {
 		if !o.places.Contains(place) {
 			o.places = append(o.places, place)
 		}
 	}
-	o.name, s.Omitted = fmt.Sprintf("%q %q", exclude, o.places), o
+	o.name, s.Omitted = fmt.Sprintf("%q %q", patterns, o.places), o
 	return nil
 }
 
@@ -52,13 +51,15 @@ func (o *Omission) String() string {
 
 // Has reports whether a path is left out, by itself or with a folder above it.
 func (o *Omission) Has(path string, isFolder bool) bool {
-	for ; o != nil && path != ""; isFolder = true {
-		if asFile, asFolder := o.patterns.Match(o.top, path); o.places.Contains(path) || isFolder && asFolder || !isFolder && asFile {
-			return true
-		}
-		path, _ = tree.Split(path)
+	return o != nil && path != "" && (o.patterns.Excludes(path, isFolder) || o.places.Contains(path))
+}
+
+// Unmatched returns the patterns that have left nothing out so far.
+func (o *Omission) Unmatched() []string {
+	if o == nil {
+		return nil
 	}
-	return false
+	return o.patterns.Unmatched()
 }
 
 // FilesAtOmittedPlaces counts the selected entries that are not folders, and that the places leave out.

@@ -155,6 +155,9 @@ func openDisk(paths []string, filter Filter, snapshot *standIn) (_ *Disk, err er
 		}
 		d.symlinks.trace(path, true)
 	}
+	if d.spansDrives() {
+		d.patterns.spanDrives()
+	}
 	d.patterns.watch(d.top, d.places[""].realPath)
 	table := mountTable() // after opening, which may have had something mounted
 	d.machineMounts = visibleMounts(table)
@@ -208,11 +211,13 @@ func pathError(path string, err error) error {
 
 // Locate returns where a path of the tree is on this machine.
 func (d *Disk) Locate(path string) string {
-	if d.top == "" && runtime.GOOS == "windows" { // several drives
+	if d.spansDrives() {
 		return filepath.FromSlash(path + "/")
 	}
 	return filepath.Clean(filepath.FromSlash(d.top + "/" + path))
 }
+
+func (d *Disk) spansDrives() bool { return d.top == "" && runtime.GOOS == "windows" }
 
 // Named returns the absolute paths that were named.
 func (d *Disk) Named() (paths []string) {

@@ -64,7 +64,7 @@ func ParsePatterns(texts []string) (*Patterns, error) {
 	for _, text := range texts {
 		p, ok := parsePattern(expand(filepath.ToSlash(text)))
 		if !ok {
-			return nil, vault.Errorf(vault.Invalid, "%.200q is not a pattern to exclude: write [, { or \\ in a name as \\[, \\{ or \\\\", text)
+			return nil, errMalformed(text)
 		}
 		p.typed = filepath.ToSlash(text)
 		patterns.list = append(patterns.list, p)
@@ -72,15 +72,26 @@ func ParsePatterns(texts []string) (*Patterns, error) {
 	return patterns, nil
 }
 
+// spanDrives is for a backup of several drives, whose paths read "/C:/Data". It gives the patterns that slash too.
+// They are recorded with it, so a reader of any release knows what they left out.
+func (ps *Patterns) spanDrives() {
+	for i, p := range ps.list {
+		if rootedPattern, ok := parsePattern(rooted(p.text)); ok {
+			rootedPattern.typed = p.typed
+			ps.list[i] = rootedPattern
+		}
+	}
+}
+
 // parsePattern reads a text in the same way on any machine, since a restore may run on another.
 func parsePattern(text string) (p pattern, ok bool) {
 	p.text, p.match = text, tree.MatchGlob
 	p.glob, p.keep = strings.CutPrefix(text, "!")
 	p.glob, p.foldersOnly = strings.CutSuffix(p.glob, "/")
-	switch onDrive := len(p.glob) > 2 && p.glob[1:3] == ":/"; {
+	switch {
 	case strings.HasPrefix(p.glob, "//") && runtime.GOOS == "windows":
 		p.subject, p.glob = ofAbsolutePath, "/"+path.Clean(p.glob)
-	case strings.HasPrefix(p.glob, "/") || onDrive:
+	case strings.HasPrefix(p.glob, "/") || isOnDrive(p.glob):
 		p.subject, p.glob = ofAbsolutePath, path.Clean(p.glob) // as the paths are
 	case strings.HasPrefix(p.glob, "./"):
 		p.subject, p.glob = ofPath, path.Clean(p.glob)
@@ -112,7 +123,7 @@ type subjects [3]string
 
 func subjectsOf(top, path string) subjects {
 	_, name := tree.Split(path)
-	return subjects{ofName: name, ofPath: path, ofAbsolutePath: top + "/" + path}
+	return subjects{ofName: name, ofPath: path, ofAbsolutePath: tree.Absolute(top, path)}
 }
 
 func (p *pattern) matches(of *subjects) bool { return p.matchesGlob(p.glob, of) }

@@ -39,3 +39,20 @@ func TestAPatternLeavesOutOnlyWhatItNames(t *testing.T) {
 		}
 	}
 }
+
+func TestCH1_ABackupOfSeveralDrivesObeysAndRecordsAbsolutePatterns(t *testing.T) {
+	texts := []string{"C:/Data/*", "!C:/Data/Work", "*.tmp"}
+	patterns, err := ParsePatterns(texts)
+	require.NoError(t, err)
+	patterns.spanDrives()
+	manifest := &api.Manifest{Paths: [][]byte{[]byte(`C:\Data`), []byte(`D:\Data`)}}
+	manifest.Coverage = (&Disk{patterns: patterns}).Filters(1 << 10)
+	for path, want := range map[string]bool{"C:/Data/Private": true, "C:/Data/Work": false, "D:/Data/Private": false} {
+		require.Equal(t, want, patterns.excludes("", path, true), path)
+		require.Equal(t, want, ScopeOf(manifest).Spares(path, true), path)
+	}
+
+	// Up to 0.8.0 such a pattern left nothing out, and was recorded as it was typed.
+	manifest.Coverage = &api.Coverage{Exclude: [][]byte{[]byte(texts[0])}, Rules: 3}
+	require.False(t, ScopeOf(manifest).Spares("C:/Data/Private", true))
+}

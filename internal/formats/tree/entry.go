@@ -264,6 +264,15 @@ func Join(dir, name string) string {
 	return dir + "/" + name
 }
 
+// Absolute returns where an entry lies on its source, given the folder that the tree's root stands for. That has no
+// slash at its end, so it is "" for the root of Unix. It is "" above several drives too, whose paths read "/C:/Data".
+func Absolute(top, path string) string {
+	if path == "" && top != "" {
+		return top
+	}
+	return top + "/" + path
+}
+
 // ValidName reports whether name can be one part of a path.
 func ValidName(name string) bool {
 	return name != "" && name != "." && name != ".." && len(name) <= MaxNameBytes &&

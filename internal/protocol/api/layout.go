@@ -23,11 +23,16 @@ type Layout struct {
 	Origin
 	Detours
 	Tree *tree.Reader
+	// share is the top of a backup of Windows shares, which have no Origin, as in "server/data".
+	share string
 }
 
 // Layout reads what it needs of the backup's tree.
 func (m *Manifest) Layout(reader *tree.Reader) (Layout, error) {
-	l := Layout{m.Origin(), m.Detours(), reader}
+	l := Layout{Origin: m.Origin(), Detours: m.Detours(), Tree: reader}
+	if l.Windows && l.Named == nil {
+		l.share = CleanPath(strings.ReplaceAll(m.TopFolder(), `\`, "/"))
+	}
 	// A redacted copy may name a top that is implied.
 	recorded := int(m.GetCoverage().GetTopBytes())
 	if l.Top == "" || slices.ContainsFunc(l.Named, func(named string) bool { return named != l.Top }) || recorded >= len(m.Paths[slices.IndexFunc(m.Paths, isAbsolute)]) {
@@ -61,8 +66,11 @@ func (l Layout) Name(place string) string {
 	if l.Named == nil {
 		return place
 	}
-	return "/" + strings.TrimSuffix(tree.Join(l.Top, place), "/")
+	return tree.Absolute(l.TopPath(), place)
 }
+
+// TopPath returns the folder that the tree's root stands for, as tree.Absolute takes it.
+func (l Layout) TopPath() string { return strings.TrimSuffix("/"+cmp.Or(l.Top, l.share), "/") }
 
 // CleanPath turns a path as a person writes it into an entry's.
 func CleanPath(name string) string {
