@@ -217,10 +217,14 @@ func (c *Client) survey(ctx context.Context, paths, sources []string, absent Abs
 		return nil, vault.Errorf(Invalid, "the backups hold %d other paths that look like these, and each would need a ruling: narrow the sources", lookalikes)
 	}
 	for i, path := range paths {
+		if held[string(request.Paths[i])] {
+			continue
+		}
+		if err := checkMayMatch(path); err != nil {
+			return nil, err
+		}
 		switch {
-		case absent == AnyMayBeAbsent || unreadable || held[string(request.Paths[i])]:
-		case strings.Contains(path, "*"):
-			return nil, vault.Errorf(Invalid, "no backup holds %q: paths are literal, and a folder stands for all that is in it", path)
+		case absent == AnyMayBeAbsent || unreadable:
 		case strings.HasPrefix(path, "/") || api.StartsWithDrive(path) || absent == NoneMayBeAbsent:
 			return nil, vault.Errorf(Invalid, "no backup holds %q (parked ones are not searched): give the path as it was on its source, or as lockvault find prints it; or give --allow-absent", path)
 		}

@@ -182,7 +182,7 @@ Each backup's whole list of files is searched. For `/srv/patients/4471`, these a
 
 So `/home/ann/notes.txt` has a lookalike in nearly every other `notes.txt`. Relative paths have lookalikes too: the S3 key `2026/patients/4471/note` has one of `patients/4471`.
 
-A name in a neighbouring folder is not enough, if the backup covers the folder above both. For `/srv/patients/4471/scan`, neither `/srv/patients/4472/scan` nor the file `/snap/patients/4472/scan` needs a ruling.
+A name in a neighbouring folder, where the backup covers the folder above both, is judged by [which name stands for the person](bugs/CH3-case-closed-over-another-name.md). For `/srv/patients/4471/scan`, neither `/srv/patients/4472/scan` nor the file `/snap/patients/4472/scan` needs a ruling. For `/srv/patients/4471`, `/srv/discharged/4471` does.
 
 A file is unchanged if it has the same **fingerprint** as in a backup of the case's paths. That is its path below the folder, size, first bytes and modification time, and its change time if both backups have one.
 So a form that every patient has matches only if it was copied in the same tick of the clock. What lies behind a symlink counts only in its own source.

@@ -19,7 +19,7 @@ from checker.rig.threads import together
 def shared(run: Run, rng: random.Random, count: int) -> Plan:
     """Files that all sources share. They fall out of use and come back, so uploads meet condemned chunks."""
     names = {(run.age() // 5 % 9 * 8 + rng.randrange(16)) % 72 for _ in range(count)}
-    return {f"shared/{n}": (f"shared{n}", UNIT * (1 + n * 37 % 160)) for n in names}
+    return {f"shared/file-{n}": (f"shared{n}", UNIT * (1 + n * 37 % 160)) for n in names}
 
 
 def big(run: Run, rng: random.Random, source: Source) -> float:

@@ -13,18 +13,24 @@ class DoubtfulCase(Case):
 
     def __init__(self, run: Run, rng: random.Random) -> None:
         super().__init__(run, rng)
-        self.way = rng.choice(("neighbour", "namesake", "namesake beside", "renamed"))
+        self.way = rng.choice(("neighbour", "namesake", "namesake beside", "moved", "renamed"))
         self.doubtful: list[str] = []  # the lookalikes in the third backup
         if self.way == "renamed":
             self.path = "p"
+        elif self.way == "neighbour":
+            self.folder, self.path = "4471", "4471/secret"
 
     def back_up_another(self) -> bool:
         if self.way == "renamed":
             self.doubtful = [f"{self.top}/renamed"]
             os.rename(f"{self.top}/p", self.doubtful[0])
         elif self.way == "neighbour":  # on many file systems it takes over the inode
+            shutil.rmtree(f"{self.top}/4471")
+            files.write(f"{self.top}/4472/secret", "another patient's")
+        elif self.way == "moved":
             shutil.rmtree(f"{self.top}/p")
-            files.write(f"{self.top}/q/secret", "another patient's")
+            self.doubtful = [f"{self.top}/q/secret"]
+            files.write(self.doubtful[0], "perhaps the same patient's")
         else:
             if self.way == "namesake":
                 shutil.rmtree(f"{self.top}/p")

@@ -16,6 +16,7 @@ class Case(Solo):
 
     def __init__(self, run: Run, rng: random.Random) -> None:
         super().__init__(run, rng, "case")
+        self.folder = "p"
         self.path = "p/secret"
         self.ids: list[str] = []
         self.state = Register(run, "M1-case")
@@ -33,7 +34,7 @@ class Case(Solo):
         return bool(change["rc"] == 0)
 
     def back_up(self) -> bool:
-        files.write(f"{self.top}/p/secret", self.source)
+        files.write(f"{self.top}/{self.folder}/secret", self.source)
         files.write(f"{self.top}/rest", "rest")
         for _ in range(2):
             event = self.save(self.top)

@@ -66,7 +66,7 @@ def vault(run: Run, rng: random.Random, ward: Ward, source: Source) -> float:
 
 
 def redact_for_case(run: Run, name: str, path: str, site: str | None) -> None:
-    """The ward has no lookalike: shared/1 is only a neighbour of patients/1, even if it has taken over its inode."""
+    """The ward has no lookalike: no other file has a patient's name, though one may have taken over its inode."""
     argv = ("case", "redact", name, "--yes")
     event = run.with_approval(lambda: run.call("case-redact", *argv, who="compliance", site=site, path=path))
     if event["rc"] in (1, 3, 7):

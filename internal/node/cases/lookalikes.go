@@ -21,7 +21,7 @@ import (
 // disk on another day.
 //
 // A path anywhere in a backup is a lookalike if it has the same last name as one of the case's, unless it is a neighbour's:
-// see isNeighbour. So is, whatever its name, a folder that holds one of the case's files unchanged: see prints.go.
+// see neighbours.go. So is, whatever its name, a folder that holds one of the case's files unchanged: see prints.go.
 
 // maxLookalikes is how many one finding names. The rest show once those have been ruled on.
 const maxLookalikes = 64
@@ -160,49 +160,44 @@ func (s *lookalikeSearch) inTree(ctx context.Context, searcher *tree.Searcher, w
 	}
 	resembled := func(e *tree.Entry) []string {
 		_, last := tree.Split(e.Path)
-		return slices.DeleteFunc(slices.Clone(byLastName[s.Fold(last)]), func(of string) bool { return s.isNeighbour(e, of) })
+		return slices.DeleteFunc(slices.Clone(byLastName[s.Fold(last)]), func(of string) bool { return s.kinshipOf(e, of) == stranger })
 	}
 	query := tree.Query{
 		ID:      sha256.Sum256(fmt.Appendf(nil, "%q %q %q %t", s.Name(""), s.Named, wanted, s.Windows)),
 		Matches: func(e *tree.Entry) bool { return len(resembled(e)) > 0 },
 	}
-	count := 0
-	return searcher.Search(ctx, s.Tree, query, func(place string) error {
-		count++
-		if count > maxLinks {
-			return vault.Errorf(vault.Failed, "it holds over %d paths that end like the case's, which is more than a case can rule on", maxLinks)
-		}
+	namesakes, neighbours := 0, map[string][]string{}
+	err := searcher.Search(ctx, s.Tree, query, func(place string) error {
 		entry, err := s.Tree.Lookup(place)
 		if err != nil {
 			return err
 		}
-		for _, name := range resembled(entry) {
-			s.note(name, s.Name(place))
+		isNamesake := false
+		for _, of := range resembled(entry) {
+			if s.kinshipOf(entry, of) == namesake {
+				isNamesake = true
+				s.note(of, s.Name(place))
+			} else if len(neighbours[of]) <= maxNeighbours {
+				neighbours[of] = append(neighbours[of], s.Name(place))
+			}
+		}
+		if isNamesake {
+			namesakes++
+		}
+		if namesakes > maxLinks {
+			return vault.Errorf(vault.Failed, "it holds over %d paths that end like the case's, which is more than a case can rule on", maxLinks)
 		}
 		return nil
 	})
-}
-
-// isNeighbour reports whether an entry with a path's last name lies in another folder beside the path's own, in one root.
-// Without this, a case on /srv/patients/4471/scan would need a ruling for every patient in every backup.
-func (s *lookalikeSearch) isNeighbour(e *tree.Entry, of string) bool {
-	l := s.Layout
-	if !path.IsAbs(of) {
-		if l.Named == nil { // a source's streams and objects lie in one root, which has no name
-			l.Named, l.Top = []string{namelessTop}, namelessTop
+	for of, names := range neighbours {
+		if len(names) > maxNeighbours {
+			continue
 		}
-		of = l.Fold(l.Name(of))
+		for _, name := range names {
+			s.note(of, name)
+		}
 	}
-	name := l.Fold(l.Name(e.Path))
-	above, abovePath := path.Dir(path.Dir(name)), path.Dir(path.Dir(of))
-	inRoot := slices.ContainsFunc(l.Named, func(root string) bool { return l.Within(above[1:], root) })
-	switch {
-	case !inRoot || sharedEnd(of, name) > 1:
-		return false
-	case above == abovePath: // as /srv/patients/4472/scan
-		return true
-	}
-	return e.Kind != tree.Dir && sharedEnd(above, abovePath) > 0 // as /snap/patients/4472/scan
+	return err
 }
 
 // note passes over a folder that the path itself lies in, since all its other files would go with it.

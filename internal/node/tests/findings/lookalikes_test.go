@@ -390,12 +390,12 @@ func TestARenamedSnapshotIsFoundByItsLastUnchangedFile(t *testing.T) {
 // A file system may give a deleted file's inode number to the next new one. A rename and a write do so on any.
 func TestAnotherFileWithTheSameNameAndInodeNumberIsNoLookalike(t *testing.T) {
 	nodetest.InOffice(t, func(o nodetest.Office) {
-		c := newClinic(o, "srv/patients/1", "srv/shared/0")
+		c := newClinic(o, liveScan, "srv/patients/4472/notes")
 		c.backUp("s", "srv")
-		require.NoError(o, os.Rename(c.at("srv/patients/1"), c.at("srv/shared/1")))
-		require.NoError(o, os.WriteFile(c.at("srv/shared/1"), []byte("a price list"), 0o600))
+		require.NoError(o, os.Rename(c.at(liveScan), c.at("srv/patients/4472/scan")))
+		require.NoError(o, os.WriteFile(c.at("srv/patients/4472/scan"), []byte("another scan"), 0o600))
 		c.backUp("s", "srv")
-		o.Opened("DSR", "patients/1")
+		o.Opened("DSR", "patients/4471/scan")
 		require.NoError(o, answer(o, "DSR"))
 	})
 }
