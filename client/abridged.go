@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/client/choose"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
@@ -39,10 +40,9 @@ func (c *Client) ListAbridged(ctx context.Context, a Abridgement) (results iter.
 		for _, part := range []iter.Seq2[*Listing, error]{old, c.list(ctx, &api.ListRequest{After: asked.LastPosition()})} {
 			for l, err := range part {
 				if err == nil {
-					for _, left := range l.leftOut {
+					for _, left := range choose.SwapLeftOut(l, nil) {
 						a.Unlisted(Unlisted{left.Source, left.Backups, left.Locked, left.LogicalBytes})
 					}
-					l.leftOut = nil
 				}
 				if !yield(l, err) || err != nil {
 					return

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/archive"
+	"github.com/lockvault/lockvault/internal/client/choose"
 	"github.com/lockvault/lockvault/internal/client/remote"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
@@ -73,14 +74,6 @@ func archiveOf(a *api.Archive) *Archive {
 		Name: a.Name, State: state, Sources: a.Sources, All: a.All, Recipient: a.Recipient, Digest: hex.EncodeToString(a.Digest),
 		Backups: a.Backups, Created: dateOf(a.Created), By: a.By, Imported: dateOf(a.Imported), Retired: dateOf(a.Retired), RetiredBy: a.RetiredBy,
 	}
-}
-
-// Archives returns the names of those that have a copy of the backup.
-func (l *Listing) Archives() (names []string) {
-	for _, hold := range l.archives {
-		names = append(names, hold.Archive)
-	}
-	return names
 }
 
 // Archives returns the last use of each name, oldest first.
@@ -179,7 +172,7 @@ func (c *Client) eachHeld(ctx context.Context, name string, visit func(BackupID,
 		if err != nil {
 			return err
 		}
-		for _, hold := range l.archives {
+		for _, hold := range choose.ArchiveHolds(l) {
 			if hold.Archive != name {
 				continue
 			}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/archive"
+	"github.com/lockvault/lockvault/internal/client/choose"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
@@ -58,7 +59,7 @@ func (f *ArchiveFolder) List() (results iter.Seq2[*Listing, error]) {
 func archivedListing(e *archive.Entry) *Listing {
 	l, _ := listingOf(e.Listing()) // the reader has checked its ID
 	l.Suspect = e.Flagged
-	l.setDetails(detailsOf(e.Manifest))
+	choose.SetDetails(l, choose.DetailsOf(e.Manifest))
 	return l
 }
 

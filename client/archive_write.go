@@ -12,6 +12,7 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/archive"
+	"github.com/lockvault/lockvault/internal/client/choose"
 	"github.com/lockvault/lockvault/internal/client/fetch"
 	"github.com/lockvault/lockvault/internal/client/remote"
 	"github.com/lockvault/lockvault/internal/client/snapshot"
@@ -216,7 +217,7 @@ func (w *writing) chooseAmongListed(ctx context.Context, isFirst bool) error {
 		if err != nil {
 			return err
 		}
-		isHeld := slices.ContainsFunc(l.archives, func(h *api.Hold) bool { return h.Archive == w.record.Name && h.Round == w.record.Round })
+		isHeld := slices.ContainsFunc(choose.ArchiveHolds(l), func(h *api.Hold) bool { return h.Archive == w.record.Name && h.Round == w.record.Round })
 		unfit := w.whyUnfit(l, isHeld)
 		switch hasJob := !w.record.All && !l.Independent; {
 		case !policy.Matches(w.record.Sources, l.Source) || settled && !isHeld:

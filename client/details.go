@@ -1,34 +1,21 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"iter"
-	"maps"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/client/choose"
 	"github.com/lockvault/lockvault/internal/client/remote"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
 // detailsPatience is how long a page of a listing waits for details that it can do without.
 const detailsPatience = 5 * time.Second
-
-// Details is what a backup's manifest says of it.
-type Details struct {
-	// Top is the deepest path on the source that holds all of Paths, or a stream's name. A redacted copy keeps its original's.
-	Top    string
-	Paths  []string
-	Labels map[string]string
-
-	image *api.Image
-	// places holds Paths, and Top if that is above all that a redaction has left of them.
-	places []string
-	// mayBeRedacted says that it may have lost some of Paths, and mayNameKeptTop that its top may stand for them all.
-	mayBeRedacted, mayNameKeptTop bool
-}
 
 // ListOptions narrow a listing. The zero value lists all that the credential may see.
 type ListOptions struct {
@@ -67,7 +54,8 @@ func (c *Client) backups(ctx context.Context, options ListOptions) iter.Seq2[*Li
 			ask = c.detailedPage(needed)
 		}
 		for l, err := range c.withOwnMarks(ctx, c.merge(ctx, request, ask)) {
-			if (err != nil || !slices.ContainsFunc(options.Labels, l.Details.lacks)) && !yield(l, err) {
+			isLacking := func(label string) bool { return lacks(l.Details, label) }
+			if (err != nil || !slices.ContainsFunc(options.Labels, isLacking)) && !yield(l, err) {
 				return
 			}
 		}
@@ -92,13 +80,25 @@ func (c *Client) listRequest(ctx context.Context, options ListOptions) (*api.Lis
 	return request, api.CheckSourcePattern(options.Source)
 }
 
-func (d *Details) lacks(label string) bool {
+func lacks(d *Details, label string) bool {
 	if d == nil {
 		return true
 	}
 	name, wanted, exact := strings.Cut(label, "=")
 	value, has := d.Labels[name]
 	return !has || exact && value != wanted
+}
+
+// detailsOf returns empty details for a backup that has been removed meanwhile.
+func (c *Client) detailsOf(ctx context.Context, l *Listing) (*Details, error) {
+	details := new(Details)
+	for found, err := range c.merge(ctx, &api.ListRequest{IdPrefix: l.ID.String()}, c.detailedPage(true)) {
+		if err != nil {
+			return nil, err
+		}
+		details = cmp.Or(found.Details, details)
+	}
+	return details, nil
 }
 
 // detailedPage adds details to each page. Unless they are needed, those that cannot be had are left out.
@@ -118,14 +118,6 @@ func (c *Client) detailedPage(needed bool) pager {
 	}
 }
 
-// setDetails also takes the job's name from the label, since a record below level 4 lacks it. details may be nil.
-func (l *Listing) setDetails(details *Details) {
-	l.Details = details
-	if details != nil && l.Job == "" {
-		l.Job = details.Labels[api.JobLabel]
-	}
-}
-
 // addDetails sets the Details of those listings for which they can be had.
 func (c *Client) addDetails(ctx context.Context, listings []*Listing) {
 	ctx, cancel := context.WithTimeout(ctx, detailsPatience)
@@ -142,7 +134,7 @@ func (c *Client) addDetails(ctx context.Context, listings []*Listing) {
 			}
 			_ = c.describe(ctx, page, false)
 			for i, details := range page.details[:min(len(page.details), len(some))] {
-				some[i].setDetails(details)
+				choose.SetDetails(some[i], details)
 			}
 		}
 	}
@@ -165,7 +157,7 @@ func (c *Client) describe(ctx context.Context, page *cellPage, needed bool) erro
 			if d.Failure != "" && needed {
 				return vault.Errorf(kind, "read a backup's labels: %s", d.Failure)
 			}
-			page.details = append(page.details, detailsOf(d.Manifest))
+			page.details = append(page.details, choose.DetailsOf(d.Manifest))
 		}
 	}
 	return nil
@@ -181,27 +173,4 @@ func (c *Client) details(ctx context.Context, cell vault.CellID, request *api.De
 		}
 	}
 	return reply, Unavailable, err
-}
-
-func detailsOf(manifest *api.Manifest) *Details {
-	if manifest == nil {
-		return nil
-	}
-	d := &Details{Labels: map[string]string{}, image: manifest.Image}
-	maps.Copy(d.Labels, manifest.Labels)
-	for _, path := range manifest.Paths {
-		d.places = append(d.places, string(path))
-	}
-	for _, path := range manifest.NamedPaths() {
-		d.Paths = append(d.Paths, string(path))
-	}
-	origin := manifest.Origin()
-	d.mayBeRedacted = origin.Named != nil && manifest.Coverage.GetPartial()
-	d.mayNameKeptTop = d.mayBeRedacted && manifest.Coverage.Rules == 0 && len(d.places) == 1
-	if len(d.places) == 1 {
-		d.Top = d.places[0]
-	} else if origin.Named != nil {
-		d.Top = "/" + origin.Top
-	}
-	return d
 }

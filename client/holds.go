@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/client/choose"
 	"github.com/lockvault/lockvault/internal/client/remote"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
@@ -103,13 +104,9 @@ func (c *Client) SourceHolds(ctx context.Context) (_ []Hold, failure error) {
 	return holds, context.Cause(ctx)
 }
 
-func holdOf(h *api.Hold) Hold {
-	return Hold{Name: h.Name, Reason: h.Reason, PlacedBy: h.PlacedBy, Placed: dateOf(h.Placed), Sources: h.Sources}
-}
-
 func holdsOf(reply *api.SourceHoldsReply, err error) (holds []Hold, _ error) {
 	for _, h := range reply.GetHolds() {
-		holds = append(holds, holdOf(h))
+		holds = append(holds, choose.HoldOf(h))
 	}
 	return holds, err
 }

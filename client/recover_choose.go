@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/client/choose"
 	"github.com/lockvault/lockvault/internal/client/recovery"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
@@ -150,44 +150,39 @@ func (c *Client) chooseAnew(ctx context.Context, t *task, journal *recovery.Jour
 	if !again {
 		at = step.At
 	}
-	s, err := c.surveyFor(ctx, t, at)
+	choice, newest, err := c.chooseFor(ctx, t, choose.Request{At: at, OneJob: true, Normal: step.LastNormal})
 	if KindOf(err) == NotFound {
 		return nil, c.explainNoBackup(ctx, t, again, err)
 	} else if err != nil {
 		return nil, err
 	}
-	if err := s.checkOneName(ctx); err != nil {
+	if err := c.checkOneName(ctx, choice.Newest, choice.Filter); err != nil {
 		return nil, err
 	}
-	choice, err := s.choose(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if step.Part() == "" && (step.Overwrite || step.Delete) {
-		if err := c.CheckRollback(ctx, choice.Backup, t.Dest, step.Paths...); err != nil {
+	if step.Overwrite || step.Delete {
+		if err := c.checkRollback(ctx, choice.Backup, choice.Filter, t.Dest, step.Paths); err != nil {
 			return nil, err
 		}
 	}
-	t.noteOthers(s, choice.Backup)
+	t.noteOthers(choice)
 	if !step.LastNormal {
 		t.Parked = c.NewerParked(ctx, choice.Backup, step.At)
 	}
 	if !again {
-		journal.NoteHorizon(step.ChoiceKey(t.Source), s.newest().Created)
+		journal.NoteHorizon(step.ChoiceKey(t.Source), newest.Created)
 	}
 	t.noteChoice(journal, choice.Backup.ID, recovery.Chosen)
 	return choice.Backup, nil
 }
 
-// surveyFor looks at the backups up to some time that a task's step takes in.
-func (c *Client) surveyFor(ctx context.Context, t *task, at time.Time) (*survey, error) {
-	options := NewestOptions{Source: t.Source, At: at, Job: t.step.Job, OneJob: true, Normal: t.step.LastNormal, AlarmsSince: t.step.AlarmsSince}
-	newest, err := c.newestOfAnyJob(ctx, options)
-	if err != nil {
-		return nil, err
+// chooseFor adds the filters of a task's step to a request. It also returns the source's newest backup by the request's time.
+func (c *Client) chooseFor(ctx context.Context, t *task, request choose.Request) (_ *choose.Outcome, newest *Listing, err error) {
+	request.Job, request.Saved, request.AlarmsSince, request.InPlan = t.step.Job, t.step.Saved, t.step.AlarmsSince, true
+	if newest, err = c.newestOfAnyJob(ctx, NewestOptions{Source: t.Source, At: request.At, Job: request.Job}); err != nil {
+		return nil, nil, err
 	}
-	s := &survey{c: c, options: options, saved: t.step.Saved, inPlan: true}
-	return s, s.read(ctx, newest)
+	choice, err := c.chooseUpTo(ctx, newest, request)
+	return choice, newest, err
 }
 
 func (c *Client) explainNoBackup(ctx context.Context, t *task, again bool, err error) error {
@@ -204,20 +199,11 @@ func (c *Client) explainNoBackup(ctx context.Context, t *task, again bool, err e
 }
 
 // noteOthers keeps what else the source has saved lately that the step takes in, although that is no running job.
-func (t *task) noteOthers(s *survey, chosen *Listing) {
-	t.Fuller = s.fullerThan(chosen)
-	for _, line := range s.recentOthers() {
-		other := line.Last
-		if other.SameSeries(chosen) || !s.isOfJob(line) {
-			continue
-		}
-		if details := other.Details; details != nil {
-			if s.saved != "" && !details.names(s.saved) || chosen.Details != nil && slices.Equal(details.Paths, chosen.Details.Paths) {
-				continue
-			}
-			if !slices.Contains(t.Omitted, details.Top) {
-				t.Omitted = append(t.Omitted, details.Top)
-			}
+func (t *task) noteOthers(choice *choose.Outcome) {
+	t.Fuller = choice.Fuller
+	for _, other := range choice.Beside {
+		if details := other.Details; details != nil && !slices.Contains(t.Omitted, details.Top) {
+			t.Omitted = append(t.Omitted, details.Top)
 		}
 		t.Beside = cmp.Or(t.Beside, other)
 	}
@@ -235,8 +221,9 @@ func (c *Client) chooseBackup(ctx context.Context, t *task, journal *recovery.Jo
 	if t.earlier = record.Stage; !known {
 		t.Backup, err = c.chooseAnew(ctx, t, journal)
 	} else if t.Backup, err = c.Describe(ctx, record.Backup); err == nil {
-		if s, err := c.surveyFor(ctx, t, t.Backup.Created); err == nil { // only for the notes: the first try has judged the choice
-			t.noteOthers(s, t.Backup)
+		// This is only for the notes: the first try has judged the choice.
+		if choice, _, err := c.chooseFor(ctx, t, choose.Request{At: t.Backup.Created}); err == nil {
+			t.noteOthers(choice)
 		}
 	} else if KindOf(err) == NotFound && record.Stage == recovery.Done {
 		t.Backup, err = &Listing{ID: record.Backup, Source: t.Source}, nil

@@ -5,14 +5,15 @@ import (
 	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/client/choose"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
 // checkOneName refuses a step whose Saved, which may be empty, takes in an S3 object or a name that was saved once,
 // beside the chosen backup. Nothing replaces those, however old they are.
-func (s *survey) checkOneName(ctx context.Context) error {
-	c, chosen, saved := s.c, s.chosen, s.saved
-	if saved != "" && !api.IsSourcePattern(saved) || s.namesJob() && !chosen.Independent {
+func (c *Client) checkOneName(ctx context.Context, chosen *Listing, filter choose.Filter) error {
+	saved := filter.Saved
+	if saved != "" && !api.IsSourcePattern(saved) || filter.NamesJob() && !chosen.Independent {
 		return nil
 	}
 	var batch []*Listing
@@ -48,11 +49,11 @@ func (c *Client) checkSameName(ctx context.Context, chosen *Listing, saved strin
 			details, err = c.detailsOf(ctx, l)
 		}
 		switch {
-		case KindOf(err) == Damaged && saved != "": // as in survey.takesIn
+		case KindOf(err) == Damaged && saved != "": // a choice by what was saved needs nothing of what is lost
 			err = nil
 		case err != nil:
 			return err
-		case len(details.Paths) == 0 || slices.Equal(details.Paths, own.Paths) || saved != "" && !details.names(saved):
+		case len(details.Paths) == 0 || slices.Equal(details.Paths, own.Paths) || saved != "" && !choose.Names(details, saved):
 		case api.IsBucket(chosen.Source):
 			return vault.Errorf(Invalid, `it is a bucket, and a step restores one object, so beside %q it would lack others such as %q: `+
 				`give it a step with "saved" for each, or copy it with an S3 client`, own.Top, details.Paths[0])

@@ -6,11 +6,10 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/client/choose"
 	"github.com/lockvault/lockvault/internal/client/restore"
-	"github.com/lockvault/lockvault/internal/formats/tree"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
@@ -19,6 +18,11 @@ import (
 // It takes the paths to be restored, if those are not all.
 func (c *Client) CheckRollback(ctx context.Context, l *Listing, dest string, paths ...string) (failure error) {
 	defer giveKind(&failure)
+	return c.checkRollback(ctx, l, choose.Filter{}, dest, paths)
+}
+
+// checkRollback passes over what the filter, by which the backup was chosen, has ruled out.
+func (c *Client) checkRollback(ctx context.Context, l *Listing, filter choose.Filter, dest string, paths []string) error {
 	// The parked ones come first, so that none is missed for being saved meanwhile.
 	parked, err := c.listAll(ctx, &api.ListRequest{Source: l.Source, Parked: true})
 	if err != nil {
@@ -28,7 +32,7 @@ func (c *Client) CheckRollback(ctx context.Context, l *Listing, dest string, pat
 	if err != nil {
 		return err
 	}
-	others := otherSeriesAmong(all, parked, l)
+	others := choose.OtherSeriesAmong(all, parked, l)
 	if len(others) == 0 {
 		return nil
 	}
@@ -36,12 +40,12 @@ func (c *Client) CheckRollback(ctx context.Context, l *Listing, dest string, pat
 	if err != nil {
 		return err
 	}
-	r := rollback{own: own, dest: dest, toDisk: IsDisk(dest), inPlace: own.liesIn(dest)}
+	r := rollback{own: own, dest: dest, toDisk: IsDisk(dest), inPlace: savesWithin(own, dest)}
 	isWhole := func(path string) bool {
 		return filepath.Clean(path) == "." || filepath.IsAbs(path) && liesIn(dest, path)
 	}
 	if r.inPlace && len(paths) > 0 && !slices.ContainsFunc(paths, isWhole) {
-		r.partly = own.holdsPartly(paths)
+		r.partly = holdsPartly(own, paths)
 		if len(r.partly) == 0 { // a path of another job's is not found
 			return nil
 		}
@@ -51,10 +55,14 @@ func (c *Client) CheckRollback(ctx context.Context, l *Listing, dest string, pat
 	if len(staged) > 0 {
 		advice = "; a restore into this folder is unfinished: name " + staged[0].String() + " to resume that"
 	}
-	r.replacesAnything = r.toDisk || !resumes && own.meetsOthersFiles(dest)
-	c.describeSeries(ctx, others)
+	r.replacesAnything = r.toDisk || !resumes && meetsOthersFiles(own, dest)
+	var listings []*Listing
 	for _, other := range others {
-		if !r.mayMean(other) {
+		listings = append(listings, other.Listing)
+	}
+	c.addDetails(ctx, listings)
+	for _, other := range others {
+		if !filter.MayMean(other.Listing) || !r.mayMean(other) {
 			continue
 		}
 		what := "other paths"
@@ -82,23 +90,23 @@ type rollback struct {
 
 // mayMean reports whether the destination may be the place of another series. On a rescue system, or in a copy, its
 // path says nothing of that.
-func (r rollback) mayMean(other otherSeries) bool {
+func (r rollback) mayMean(other choose.OtherSeries) bool {
 	details := other.Details
 	switch {
 	case len(r.partly) > 0:
 		return slices.ContainsFunc(r.partly, func(folder string) bool { return r.hasMoreOf(other, folder) })
 	case r.inPlace:
 		return r.leavesOut(other)
-	case other.inTurn:
+	case other.InTurn:
 		return true
 	case details != nil && details.Top == r.own.Top:
 		return false
-	case other.recent && r.replacesAnything:
+	case other.Recent && r.replacesAnything:
 		return true
 	case details == nil:
 		return false
 	case r.toDisk:
-		return details.image != nil
+		return choose.ImageOf(details) != nil
 	}
 	return slices.ContainsFunc(details.Paths, func(path string) bool {
 		return filepath.IsAbs(path) && (liesIn(path, r.dest) || r.replacesAnything && liesIn(r.dest, path))
@@ -107,35 +115,35 @@ func (r rollback) mayMean(other otherSeries) bool {
 
 // leavesOut reports whether another series holds more of the destination, and may still be saved.
 // One that only came before a backup of that top is taken for the same job, before its paths changed.
-func (r rollback) leavesOut(other otherSeries) bool {
+func (r rollback) leavesOut(other choose.OtherSeries) bool {
 	d := other.Details
-	if d == nil || r.own.holds(r.dest) || r.own.covers(d) {
+	if d == nil || holds(r.own, r.dest) || choose.Covers(r.own, d) {
 		return false
 	}
-	isItsPlace := d.holds(r.dest) || filepath.IsAbs(d.Top) && sameFile(d.Top, r.dest)
-	return isItsPlace && (other.inTurn || other.recent && !sameFile(r.own.Top, r.dest))
+	isItsPlace := holds(d, r.dest) || filepath.IsAbs(d.Top) && sameFile(d.Top, r.dest)
+	return isItsPlace && (other.InTurn || other.Recent && !sameFile(r.own.Top, r.dest))
 }
 
 // hasMoreOf is leavesOut for a folder that the caller has chosen.
-func (r rollback) hasMoreOf(other otherSeries, folder string) bool {
+func (r rollback) hasMoreOf(other choose.OtherSeries, folder string) bool {
 	d := other.Details
-	if d == nil || !other.recent && !other.inTurn {
+	if d == nil || !other.Recent && !other.InTurn {
 		return false
 	}
-	return d.takesIn(folder) || d.holds(folder) || other.inTurn && slices.ContainsFunc(d.Paths, func(path string) bool {
-		return spelledWithin(path, folder) && !r.own.takesIn(path)
+	return choose.TakesIn(d, folder) || holds(d, folder) || other.InTurn && slices.ContainsFunc(d.Paths, func(path string) bool {
+		return choose.SpelledWithin(path, folder) && !choose.TakesIn(r.own, path)
 	})
 }
 
 // holdsPartly returns those of a restore's paths that only lead to named ones, as absolute paths.
-func (d *Details) holdsPartly(paths []string) (folders []string) {
+func holdsPartly(d *Details, paths []string) (folders []string) {
 	for _, folder := range paths {
 		folder = filepath.Clean(folder)
 		// As in api.Layout.Select, any other absolute path starts at the top.
-		if !filepath.IsAbs(folder) || !spelledWithin(folder, d.Top) && !spelledWithin(d.Top, folder) {
+		if !filepath.IsAbs(folder) || !choose.SpelledWithin(folder, d.Top) && !choose.SpelledWithin(d.Top, folder) {
 			folder = filepath.Join(d.Top, folder)
 		}
-		if !d.takesIn(folder) && slices.ContainsFunc(d.Paths, func(named string) bool { return spelledWithin(named, folder) }) {
+		if !choose.TakesIn(d, folder) && slices.ContainsFunc(d.Paths, func(named string) bool { return choose.SpelledWithin(named, folder) }) {
 			folders = append(folders, folder)
 		}
 	}
@@ -143,39 +151,23 @@ func (d *Details) holdsPartly(paths []string) (folders []string) {
 }
 
 // holds reports whether a backup names a folder of this machine, or one above it.
-func (d *Details) holds(folder string) bool {
+func holds(d *Details, folder string) bool {
 	return slices.ContainsFunc(d.Paths, func(path string) bool { return filepath.IsAbs(path) && liesIn(folder, path) })
 }
 
-// covers reports whether a backup names all that another does, or folders above that.
-func (d *Details) covers(other *Details) bool {
-	return !slices.ContainsFunc(other.Paths, func(path string) bool { return !d.takesIn(path) })
-}
-
-// takesIn is holds by the spelling alone, so the path need not exist.
-func (d *Details) takesIn(path string) bool {
-	return slices.ContainsFunc(d.Paths, func(named string) bool { return spelledWithin(path, named) })
-}
-
-func spelledWithin(path, folder string) bool {
-	return tree.Within(api.Slashed([]byte(path)), strings.TrimSuffix(api.Slashed([]byte(folder)), "/"))
-}
-
 // meetsOthersFiles reports whether a restore to a folder may replace more than an earlier copy of a stream.
-func (d *Details) meetsOthersFiles(dest string) bool {
-	if !d.isStream() {
+func meetsOthersFiles(d *Details, dest string) bool {
+	if !choose.IsStream(d) {
 		return restore.HoldsFiles(dest)
 	}
 	found, err := os.Lstat(filepath.Join(dest, d.Top))
 	return err == nil && !found.Mode().IsRegular()
 }
 
-func (d *Details) isStream() bool { return d.Top != "" && !strings.ContainsAny(d.Top, `/\`) }
-
-// liesIn reports whether a folder of this machine holds all that a backup saved. A stream lies nowhere.
-func (d *Details) liesIn(folder string) bool {
+// savesWithin reports whether a folder of this machine holds all that a backup saved. A stream lies nowhere.
+func savesWithin(d *Details, folder string) bool {
 	outside := func(path string) bool { return !filepath.IsAbs(path) || !liesIn(path, folder) }
-	return len(d.places) > 0 && !slices.ContainsFunc(d.places, outside)
+	return len(choose.PlacesOf(d)) > 0 && !slices.ContainsFunc(choose.PlacesOf(d), outside)
 }
 
 // liesIn reports whether a path of this machine is folder, or lies under it.

@@ -5,33 +5,9 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/lockvault/lockvault/internal/formats/policy"
+	"github.com/lockvault/lockvault/internal/client/choose"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
-
-// Below level 4 the nodes cannot tell apart two jobs whose dumps have one name, and hold each dump against the last of that
-// name. The job is in a label, so a client that may read labels works the mark out again.
-
-// correctShrinkage is for dumps that were marked as shrunk from another job's of the same name. Each is held against its own job's.
-func correctShrinkage(backups []*Listing) {
-	for i, l := range backups {
-		isBaseOfAnother := func(b *Listing) bool {
-			return b.Series == l.Series && b.Details != nil && b.streamJob != l.streamJob && b.LogicalBytes == l.ShrunkFrom
-		}
-		if l.ShrunkFrom == 0 || l.Details == nil || !slices.ContainsFunc(backups[:i], isBaseOfAnother) {
-			continue
-		}
-		l.ShrunkFrom = 0
-		for _, b := range slices.Backward(backups[:i]) {
-			if b.SameSeries(l) && b.ShrunkFrom == 0 {
-				if l.LogicalBytes < (b.LogicalBytes+1)/2 && l.Created.Sub(b.Created) <= policy.ShrinkWindow {
-					l.ShrunkFrom = b.LogicalBytes
-				}
-				break
-			}
-		}
-	}
-}
 
 // ownMarks has, for each source that has needed it, how far its backups have shrunk within their own jobs.
 type ownMarks map[string]map[BackupID]uint64
@@ -60,7 +36,7 @@ func (c *Client) marksOf(ctx context.Context, source string) map[BackupID]uint64
 	defer cancel()
 	backups, _ := c.listAll(ctx, &api.ListRequest{Source: source})
 	marked := slices.DeleteFunc(slices.Clone(backups), func(l *Listing) bool { return l.ShrunkFrom == 0 })
-	(&survey{c: c, backups: backups}).nameOlderJobs(ctx)
+	choose.NameOlderJobs(backups, false, sealedReader{c, ctx})
 	for _, l := range marked {
 		marks[l.ID] = l.ShrunkFrom
 	}

@@ -18,8 +18,6 @@ import (
 type choice struct {
 	client.NewestOptions
 	at, alarmsSince human.Moment
-	// overwrites is the place whose contents the backup is to replace, if any.
-	overwrites string
 	// paths are those that the command will read, if not all.
 	paths []string
 }
@@ -85,11 +83,6 @@ func (a *app) chooseRelative(ctx context.Context, of choice) (none client.Backup
 		return none, err
 	}
 	backup := chosen.Backup
-	if of.overwrites != "" && of.Job == "" {
-		if err := a.client.CheckRollback(ctx, backup, of.overwrites, of.paths...); err != nil {
-			return none, err
-		}
-	}
 	a.advise = func(ctx context.Context, err error) { a.adviseOn(ctx, chosen, of, err) }
 	if of.Normal {
 		a.noteNormal(chosen)
@@ -102,6 +95,9 @@ func (a *app) chooseRelative(ctx context.Context, of choice) (none client.Backup
 
 func (a *app) noteNormal(chosen *client.Choice) {
 	a.note("the last normal backup is %s, made %s", chosen.Backup.ID, human.Time(chosen.Backup.Created))
+	if chosen.BeforeEdit {
+		a.note("the job had other paths or exclusions then")
+	}
 	if l := chosen.Later; l != nil {
 		a.note("backup %s of %s also came before the alarm, but the attack may have begun by then", l.ID, human.Time(l.Created))
 	}

@@ -63,7 +63,7 @@ one file is written straight to it.`,
 	command.RunE = func(command *cobra.Command, args []string) error {
 		source.paths = options.Paths
 		if !asTar && (options.Overwrite || options.Delete) {
-			source.overwrites = args[1]
+			source.Overwrites, source.OverwritesPaths = args[1], options.Paths
 			options.AnyFolder = *yes
 		}
 		c, id, err := a.chosenBackup(command.Context(), args[0], *source)

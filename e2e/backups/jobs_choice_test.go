@@ -170,3 +170,30 @@ func TestZ5_LastNormalAsksAboutAWipedDisk(t *testing.T) {
 	_, since, _ := strings.Cut(strings.TrimSpace(refusal), "--alarms-since ")
 	require.Contains(t, c.Run("ls", "last-normal", "--source", "vm", "--alarms-since", since).Stderr, "the last normal backup is "+wiped.ID)
 }
+
+func TestCH2_NoJobFlagLetsARollbackTakeAnotherFolder(t *testing.T) {
+	t.Parallel()
+	c, root := e2e.StartCluster(t), folders(t, "a", "b")
+	for range 2 {
+		saveUnder(c, "named", root, "a", "--job", "sites")
+		saveUnder(c, "named", root, "b", "--job", "sites")
+	}
+	// One backup of a folder is no job yet, so only the destination can tell that it may be meant.
+	saveUnder(c, "once", root, "a")
+	saveUnder(c, "once", root, "b")
+	before := e2e.DescribeTree(t, root)
+	for _, way := range []struct {
+		source, job string
+		code        int
+	}{{"named", "sites", 2}, {"named", "fullest", 2}, {"once", "fullest", 1}, {"once", root + "/*", 1}} {
+		c.Fails(way.code, "restore", "latest", root+"/a", "--source", way.source, "--job", way.job, "--delete", "--yes")
+		plan := writePlan(t, "{sources: %s, job: '%s', to: %s/a, overwrite: true}", way.source, way.job, root)
+		require.Equal(t, way.code, c.Run("recover", plan).Code, way)
+		require.Equal(t, before, e2e.DescribeTree(t, root), way)
+	}
+	for _, source := range []string{"named", "once"} {
+		e2e.WriteFile(t, root+"/a/a.txt", []byte("defaced"))
+		c.OK("restore", "latest", root+"/a", "--source", source, "--job", root+"/a", "--delete")
+		require.Equal(t, "a", string(must(os.ReadFile(root+"/a/a.txt"))))
+	}
+}

@@ -1,4 +1,4 @@
-package client
+package choose
 
 import (
 	"errors"
@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
 )
 
 const none = -1
@@ -87,7 +89,7 @@ func TestR30_ADoubtThatChangesTheAnswerIsPutToTheUser(t *testing.T) {
 		{"d a d a? d", 4, 3, 0, 4},
 	} {
 		_, _, err := normalAmong(c.history, c.of, firstDay)
-		require.ErrorIs(t, err, Invalid, c.history)
+		require.ErrorIs(t, err, vault.Invalid, c.history)
 		doubt, _ := errors.AsType[*DoubtError](err)
 		require.Equal(t, []int{c.doubtful, c.before, c.after}, []int{dayOrNone(doubt.Doubtful), dayOrNone(doubt.Before), dayOrNone(doubt.After)}, c.history)
 

@@ -1,10 +1,11 @@
-package client
+package choose
 
 import (
 	"fmt"
 	"strings"
 	"time"
 
+	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/human"
 )
 
@@ -25,7 +26,7 @@ type JobChoice struct {
 	Newest, Backup *Listing
 }
 
-func (e *JobsError) Unwrap() error { return Invalid }
+func (e *JobsError) Unwrap() error { return vault.Invalid }
 
 func (e *JobsError) Error() string {
 	var jobs []string
@@ -52,7 +53,7 @@ type DoubtError struct {
 	Before, After *Listing
 }
 
-func (e *DoubtError) Unwrap() error { return Invalid }
+func (e *DoubtError) Unwrap() error { return vault.Invalid }
 
 func (e *DoubtError) Error() string {
 	before := "no normal one is left from before it"

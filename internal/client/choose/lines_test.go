@@ -1,10 +1,11 @@
-package client
+package choose
 
 import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
@@ -37,7 +38,8 @@ func TestWhichLinesAreRunning(t *testing.T) {
 		{"the full one is the newest", "n=a n=a-x n=a n=a-x n=a", 2, []int{3, 4}},
 		{"one name for files and a dump", "n=a n=d n=a n=d", 2, []int{2, 3}},
 		{"a job gets a name", "a n=a", 1, []int{1}},
-		{"a job is renamed", "n=a m=a", 1, []int{1}},
+		{"a job is renamed", "n=a m=a", 2, []int{1}},
+		{"two names for the same paths", "n=a m=a n=a m=a", 2, []int{2, 3}},
 		{"names that are saved once", "a w* x* a y*", 2, []int{3, 4}},
 		{"jobs in turn by 0.7.0", "0.7.0 a a-x d a a-x d", 3, []int{3, 4, 5}},
 		{"0.7.0 does not say whether paths overlap", "0.7.0 a a b b", 2, []int{3}},
@@ -75,7 +77,7 @@ func TestDetailsTellWhetherOlderLinesOverlap(t *testing.T) {
 func TestJobsAreToldApartInTheListingOfAnOlderNode(t *testing.T) {
 	var backups []*Listing
 	for i, omits := range [][]uint32{nil, {7}, nil, {7}} {
-		l, err := listingOf(&api.Backup{Id: make([]byte, len(BackupID{})), Series: 1, Omits: omits, Created: milliOf(firstDay) + int64(i)})
+		l, err := ListingOf(&api.Backup{Id: make([]byte, len(vault.BackupID{})), Series: 1, Omits: omits, Created: milliOf(firstDay) + int64(i)})
 		require.NoError(t, err)
 		backups = append(backups, l)
 	}

@@ -1,39 +1,38 @@
-package client
+package choose
 
 import (
-	"context"
 	"slices"
 	"time"
 )
 
-// otherSeries is the last backup of a series beside the chosen backup's. Its Details are nil if they cannot be read.
-type otherSeries struct {
+// OtherSeries is the last backup of a series beside the chosen backup's. Its Details are nil if they cannot be read.
+type OtherSeries struct {
 	*Listing
-	// recent means that it is within RunningWindow of the chosen backup, or newer.
-	recent bool
-	// inTurn means that the two were plainly saved in turn by then. Otherwise one may have replaced the other.
-	inTurn bool
+	// Recent means that it is within RunningWindow of the chosen backup, or newer.
+	Recent bool
+	// InTurn means that the two were plainly saved in turn by then. Otherwise one may have replaced the other.
+	InTurn bool
 }
 
-// otherSeriesAmong returns the other series of chosen's source: those that are saved in turn, and then the newest.
+// OtherSeriesAmong returns the other series of chosen's source: those that are saved in turn, and then the newest.
 // A backup of a release that knew no series counts as one of its own.
-func otherSeriesAmong(saved, parked []*Listing, chosen *Listing) []otherSeries {
+func OtherSeriesAmong(saved, parked []*Listing, chosen *Listing) []OtherSeries {
 	inTurn := savedInTurn(saved, chosen)
-	var first, rest []otherSeries
+	var first, rest []OtherSeries
 	met := map[uint32]bool{chosen.Series: true}
 	for _, l := range slices.Backward(slices.Concat(saved, parked)) {
 		if l.ID == chosen.ID || l.Series != 0 && met[l.Series] {
 			continue
 		}
 		met[l.Series] = true
-		if other := (otherSeries{l, chosen.Created.Sub(l.Created) <= RunningWindow, inTurn[l.Series]}); other.inTurn {
+		if other := (OtherSeries{l, chosen.Created.Sub(l.Created) <= RunningWindow, inTurn[l.Series]}); other.InTurn {
 			first = append(first, other)
 		} else {
 			rest = append(rest, other)
 		}
 	}
 	others := slices.Concat(first, rest)
-	return others[:min(len(others), maxOthers)]
+	return others[:min(len(others), MaxOthers)]
 }
 
 // savedInTurn returns the series that were saved again between the first backup of chosen's series and chosen.
@@ -53,12 +52,4 @@ func savedInTurn(saved []*Listing, chosen *Listing) map[uint32]bool {
 		}
 	}
 	return inTurn
-}
-
-func (c *Client) describeSeries(ctx context.Context, others []otherSeries) {
-	listings := make([]*Listing, len(others))
-	for i, other := range others {
-		listings[i] = other.Listing
-	}
-	c.addDetails(ctx, listings)
 }

@@ -1,4 +1,4 @@
-package client
+package choose
 
 import (
 	"slices"
@@ -35,10 +35,10 @@ func (ls *Lines) isJob(line *Line, now time.Time) bool {
 
 // mayOutlive reports whether a line that seems replaced may be a full job which has yet to run again. Unless names tell,
 // a new or edited quick job looks just like an edit of the full one. That matters only if own lacks something of it.
+// A single backup counts too, since it may be the only full one.
 func (ls *Lines) mayOutlive(line, own *Line) bool {
 	namesTell := line.Job != "" && own.Job != "" && (line.Job != own.Job || !line.resumed)
-	isOneOff := line.Previous.IsZero() && !own.beganAfter(line)
-	if namesTell || isOneOff || line.Last.Independent || own.Last.Independent {
+	if namesTell || line.Last.Independent || own.Last.Independent {
 		return false
 	}
 	overlap, _ := own.overlap(line.Last)
@@ -47,8 +47,7 @@ func (ls *Lines) mayOutlive(line, own *Line) bool {
 
 // covers reports whether a backup is known to name all the paths of another, and has no filter which that one lacks.
 func (l *Listing) covers(other *Listing) bool {
-	namesAll := l.SameSeries(other) ||
-		l.Details != nil && other.Details != nil && !slices.ContainsFunc(other.Details.Paths, func(path string) bool { return !l.Details.takesIn(path) })
+	namesAll := l.SameSeries(other) || l.Details != nil && other.Details != nil && Covers(l.Details, other.Details)
 	return namesAll && l.filters().Within(other.filters())
 }
 
@@ -59,12 +58,17 @@ func (l *Listing) filters() policy.Omissions {
 // fullest returns the line that leaves out least among one and its rivals of the same paths. It returns nil if each of them
 // lacks something, or if that line may have been replaced, since its last backup could then be out of date.
 func (ls *Lines) fullest(own *Line, now time.Time) *Line {
-	all := slices.DeleteFunc(append([]*Line{own}, ls.rivals(own, now)...), func(line *Line) bool { return !line.Last.SameSeries(own.Last) })
+	all := slices.DeleteFunc(append([]*Line{own}, ls.rivals(own, now)...), func(line *Line) bool { return !line.Last.hasSamePaths(own.Last) })
 	for _, line := range all {
-		hasMore := func(other *Line) bool { return !line.Last.hasAllOf(other.Last) }
+		hasMore := func(other *Line) bool { return !line.Last.covers(other.Last) || isTwin(line, other) }
 		if !slices.ContainsFunc(all, hasMore) && !ls.isReplaced(line) {
 			return line
 		}
 	}
 	return nil
+}
+
+// isTwin reports whether two lines leave out the same, and so differ only by their names.
+func isTwin(line, other *Line) bool {
+	return namesDiffer(line.Job, other.Job) && other.Last.covers(line.Last)
 }

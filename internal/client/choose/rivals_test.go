@@ -1,4 +1,4 @@
-package client
+package choose
 
 import (
 	"testing"
@@ -25,7 +25,7 @@ func TestWhichJobsAUserMayMeanInPlaceOfTheNewest(t *testing.T) {
 		{"the same with fewer paths", "ab ab a", []int{1}, 2},
 		{"a named job's added exclude", "n=a n=a n=a-x", nil, 2},
 		{"a dropped exclude", "a-x a-x a", nil, 2},
-		{"a full backup by hand in between", "a-x a-x a a-x", nil, 3},
+		{"a full backup by hand in between", "a-x a-x a a-x", []int{2}, 2},
 		{"an exclude that was added long ago", "a a a-x _ _ a-x _ a-x", nil, 94},
 		{"a quick job", "a a-x a a-x", []int{2}, 2},
 		{"the full one is the newest", "a-x a a-x a", []int{2}, 3},

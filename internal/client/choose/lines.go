@@ -1,4 +1,4 @@
-package client
+package choose
 
 import (
 	"cmp"
@@ -12,7 +12,7 @@ import (
 // RunningWindow is how long a line still counts as running after its last backup. It covers a monthly job.
 const RunningWindow = api.RunningWindow
 
-// Line is a source's backups of the same paths and the same filters, which the manual calls a job.
+// Line is a source's backups of the same paths and the same filters, which the manual calls a job. Two names make two lines.
 //
 // Records of 0.6.0 do not say what they leave out, so each of their series is one line. A source's
 // independent backups, which are its S3 objects and the names that it saved once, are one line too.
@@ -29,6 +29,8 @@ type Line struct {
 	placed   bool
 	// first and last are the places of its oldest and newest backups among those that were added.
 	first, last int
+	// named is the date of its first backup with a name, or zero.
+	named time.Time
 	// resumed says that it has run again after another line of the same name, so that the name stands for two jobs.
 	resumed bool
 }
@@ -53,14 +55,14 @@ func LinesOf(backups []*Listing) *Lines {
 // Add takes the source's next backup, and returns its line.
 func (ls *Lines) Add(l *Listing) *Line {
 	line := ls.Of(l)
-	if line == nil {
+	if line == nil || !l.Independent && namesDiffer(line.Job, l.Job) {
 		line = ls.begin(l)
 	} else {
 		line.Previous = line.Last.Created
 		line.resumed = line.resumed || ls.byName[l.Job] != nil && ls.byName[l.Job] != line
 	}
 	if l.Job != "" {
-		ls.byName[l.Job] = line
+		ls.byName[l.Job], line.named = line, cmp.Or(line.named, l.Created)
 	}
 	line.Last, line.Job, line.last = l, cmp.Or(l.Job, line.Job), ls.added
 	ls.added++
@@ -90,19 +92,35 @@ func (ls *Lines) begin(l *Listing) *Line {
 }
 
 // Of returns a backup's line, or nil if no backup of that line has been added.
-func (ls *Lines) Of(l *Listing) *Line {
+// If several lines differ only by their names, and none has the backup's, it returns the first.
+func (ls *Lines) Of(l *Listing) (found *Line) {
 	for _, line := range slices.Backward(ls.bySeries[l.lineSeries()]) {
-		if line.Last.SameLine(l) {
-			return line
+		if !line.Last.sameButForName(l) {
+			continue
+		}
+		if found = line; l.Job != "" && line.Job == l.Job {
+			break
 		}
 	}
-	return nil
+	return found
 }
+
+// isNamed reports whether a backup has a job's name, or is from before that job got it.
+func (ls *Lines) isNamed(l *Listing, name string) bool {
+	if l.Job != "" || l.Independent {
+		return l.Job == name
+	}
+	line := ls.Of(l)
+	isShared := slices.ContainsFunc(ls.bySeries[l.lineSeries()], func(other *Line) bool { return other != line && other.Last.sameButForName(l) })
+	return line.Job == name && l.Created.Before(line.named) && !isShared
+}
+
+func namesDiffer(a, b string) bool { return a != "" && b != "" && a != b }
 
 // Before returns the date of the backup before one that is about to be added, in its line, or zero. That backup may have gone.
 func (ls *Lines) Before(l *Listing) time.Time {
 	previous := dateOf(l.place.GetPrevious())
-	if line := ls.Of(l); line != nil && line.Last.Created.After(previous) {
+	if line := ls.Of(l); line != nil && line.Last.SameLine(l) && line.Last.Created.After(previous) {
 		return line.Last.Created
 	}
 	return previous
@@ -140,6 +158,7 @@ func (line *Line) beganAfter(other *Line) bool {
 
 // replaces reports whether a line may be an edit of the job that made another. It must have begun after that one's last backup,
 // with paths that overlap. Where both have names, those decide, and they also show an edit that was taken back.
+// A line that is known to have no name ends none that has one.
 func (line *Line) replaces(earlier *Line) bool {
 	if line.last <= earlier.last || line.Last.Independent != earlier.Last.Independent {
 		return false
@@ -147,7 +166,7 @@ func (line *Line) replaces(earlier *Line) bool {
 	if line.Job != "" && earlier.Job != "" {
 		return line.Job == earlier.Job && (line.beganAfter(earlier) || line.takesBack(earlier))
 	}
-	if !line.beganAfter(earlier) {
+	if !line.beganAfter(earlier) || earlier.Job != "" && !line.Last.JobUnknown {
 		return false
 	}
 	overlap, known := line.overlap(earlier.Last)
@@ -173,7 +192,7 @@ func (line *Line) overlap(other *Listing) (overlap, known bool) {
 	case line.isRecordedToOverlap(other):
 		return true, true
 	case own.Details != nil && other.Details != nil:
-		return slices.ContainsFunc(own.Details.Paths, other.Details.takesIn) || slices.ContainsFunc(other.Details.Paths, own.Details.takesIn), true
+		return own.Details.meets(other.Details) || other.Details.meets(own.Details), true
 	}
 	return false, line.placed && other.Series != 0
 }
@@ -197,6 +216,15 @@ func (l *Listing) SameSeries(other *Listing) bool {
 
 // SameLine reports whether two backups of one source are of one Line.
 func (l *Listing) SameLine(other *Listing) bool {
+	return l.sameButForName(other) && (l.Independent || !namesDiffer(l.Job, other.Job))
+}
+
+// hasSamePaths is SameSeries, or else goes by the details that are at hand.
+func (l *Listing) hasSamePaths(other *Listing) bool {
+	return l.SameSeries(other) || l.Details != nil && other.Details != nil && slices.Equal(l.Details.Paths, other.Details.Paths)
+}
+
+func (l *Listing) sameButForName(other *Listing) bool {
 	return l.SameSeries(other) && (l.Independent || (l.line == nil) == (other.line == nil) && l.identity().Same(other.identity()))
 }
 

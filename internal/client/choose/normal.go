@@ -1,4 +1,4 @@
-package client
+package choose
 
 import (
 	"cmp"
@@ -6,27 +6,7 @@ import (
 	"time"
 
 	"github.com/lockvault/lockvault/internal/formats/policy"
-	"github.com/lockvault/lockvault/internal/protocol/api"
 )
-
-// LastNormal names a source's last normal backup, in place of an ID. See NewestOptions.Normal.
-const LastNormal = "last-normal"
-
-// Churn is how a backup differs from the last one of its job, as the servers counted it.
-type Churn struct {
-	// NewBytes are the bytes of its files that are in chunks which that one lacks. ChangedFiles have some.
-	NewBytes, ChangedFiles uint64
-}
-
-func churnOf(c *api.Churn) *Churn {
-	if c == nil {
-		return nil
-	}
-	return &Churn{NewBytes: c.NewBytes, ChangedFiles: c.ChangedFiles}
-}
-
-// Whole reports whether a backup is neither shrunk nor damaged. It may still be incomplete.
-func (l *Listing) Whole() bool { return l.ShrunkFrom == 0 && !l.Damaged }
 
 // alarms is what a source's unusual and doubtful backups say of the others (R30). Its numbers are places in the source's listing.
 //
@@ -41,11 +21,14 @@ type alarms struct {
 	first int
 	// doubt is the doubtful backup with the earliest cut, or nil.
 	doubt *Listing
+	// admits has the last word on whether a backup may be chosen.
+	admits func(*Listing) (bool, error)
 }
 
 // alarmsAmong passes over the alarms and doubts from before since.
 func alarmsAmong(backups []*Listing, lines *Lines, since time.Time) alarms {
 	a := alarms{backups: backups, lines: lines, cut: len(backups) - 1, doubtCut: len(backups) - 1, first: len(backups)}
+	a.admits = func(*Listing) (bool, error) { return true, nil }
 	met := map[int64]bool{} // the alarms' dates
 	for i, l := range backups {
 		if !l.Alarmed.IsZero() && !l.Alarmed.Before(since) && (l.Unusual || !met[milliOf(l.Alarmed)]) {
@@ -69,7 +52,7 @@ func (a alarms) cutOfAlarm(i int) int {
 	if l.Unusual {
 		return a.cutOf(i)
 	}
-	return a.lastBefore(i, func(b *Listing) bool { return b.SameLine(l) && !b.Created.After(l.Alarmed) }, madeBy(l.Alarmed))
+	return a.lastBefore(i, func(b *Listing) bool { return b.sameButForName(l) && !b.Created.After(l.Alarmed) }, madeBy(l.Alarmed))
 }
 
 // cutOf returns the place of the backup that one was compared with, or -1. If that has gone, it may have been
@@ -79,12 +62,12 @@ func (a alarms) cutOf(i int) int {
 	l := a.backups[i]
 	if date := cmp.Or(dateOf(l.place.GetComparedWith()), l.replacedSince); !date.IsZero() {
 		isCut := func(b *Listing) bool { return b.Created.Equal(date) }
-		return a.lastBefore(i, isCut, func(b *Listing) bool { return b.SameLine(l) && !b.Created.After(date) }, madeBy(date))
+		return a.lastBefore(i, isCut, func(b *Listing) bool { return b.sameButForName(l) && !b.Created.After(date) }, madeBy(date))
 	}
 	isAsFull := func(b *Listing) bool {
 		return b.SameSeries(l) && b.omits.Within(l.omits) && l.Created.Sub(b.Created) <= policy.AlarmWindow
 	}
-	return a.lastBefore(i, func(b *Listing) bool { return b.SameLine(l) && isAsFull(b) }, l.SameLine, isAsFull, l.SameSeries, madeBy(l.Created))
+	return a.lastBefore(i, func(b *Listing) bool { return b.sameButForName(l) && isAsFull(b) }, l.sameButForName, isAsFull, l.SameSeries, madeBy(l.Created))
 }
 
 func madeBy(date time.Time) func(*Listing) bool {
@@ -103,41 +86,67 @@ func (a alarms) lastBefore(end int, tests ...func(*Listing) bool) int {
 	return -1
 }
 
-// lastWhole returns a line's last whole backup up to a place, or else its donor's, or nil.
-func (a alarms) lastWhole(line *Line, upTo int) *Listing {
-	for ; line != nil; line = a.donorOf(line) {
-		if i := a.lastBefore(upTo+1, func(b *Listing) bool { return b.Whole() && b.SameLine(line.Last) }); i >= 0 {
-			return a.backups[i]
+// lastWhole returns a job's last whole backup up to a place, or nil. It looks in the job's line, then in those that were
+// edited into it, and at last in the others that its name has had, as a dump does whose file is named after the time.
+func (a alarms) lastWhole(own *Line, upTo int) (*Listing, error) {
+	for line := own; line != nil; line = a.donorOf(line, own) {
+		if l, err := a.lastIn(upTo, func(of *Line) bool { return of == line }); l != nil || err != nil {
+			return l, err
 		}
 	}
-	return nil
+	return a.lastIn(upTo, func(of *Line) bool { return own.Job != "" && of.Job == own.Job && own.replaces(of) })
 }
 
-// donorOf returns the line with which another's first backup was compared. If that is not known,
-// it returns the last before it whose paths overlap, or nil.
-func (a alarms) donorOf(line *Line) *Line {
-	first := a.backups[line.first]
-	isDonor := func(b *Listing) bool {
-		return first.place.GetPrevious() == 0 && milliOf(b.Created) == first.place.GetComparedWith() && line.isRecordedToOverlap(b)
+func (a alarms) lastIn(upTo int, wanted func(*Line) bool) (*Listing, error) {
+	for _, l := range slices.Backward(a.backups[:upTo+1]) {
+		if !l.Whole() || !wanted(a.lines.Of(l)) {
+			continue
+		}
+		if admitted, err := a.admits(l); err != nil {
+			return nil, err
+		} else if admitted {
+			return l, nil
+		}
 	}
-	hasAll := func(b *Listing) bool { return b.hasAllOf(first) }
-	if i := a.lastBefore(line.first, isDonor, hasAll, line.isRecordedToOverlap); i >= 0 {
+	return nil, nil
+}
+
+// donorOf returns the line that a job had before another, or nil. That is the one with which the other's first backup was
+// compared, or else the last that had all of it, or else the last that is known to share files with it.
+// It is never one with another name, nor one of other paths that has gone on running.
+func (a alarms) donorOf(line, own *Line) *Line {
+	first := a.backups[line.first]
+	mayBeSameJob := func(b *Listing) bool {
+		other := a.lines.Of(b)
+		return other.first < line.first && !namesDiffer(other.Job, cmp.Or(own.Job, line.Job)) &&
+			(b.hasSamePaths(first) || other.last < line.first) && line.isRecordedToOverlap(b)
+	}
+	isDonor := func(b *Listing) bool {
+		return first.place.GetPrevious() == 0 && milliOf(b.Created) == first.place.GetComparedWith() && mayBeSameJob(b)
+	}
+	hasAll := func(b *Listing) bool { return b.hasAllOf(first) && mayBeSameJob(b) }
+	// One of other paths may exclude just the folder that the two have in common.
+	sharesFiles := func(b *Listing) bool {
+		return (b.SameSeries(first) || b.filters().Within(first.filters())) && mayBeSameJob(b)
+	}
+	if i := a.lastBefore(line.first, isDonor, hasAll, sharesFiles); i >= 0 {
 		return a.lines.Of(a.backups[i])
 	}
 	return nil
 }
 
-// normalOf returns a line's last normal backup, or nil. It comes before every alarm and every doubt.
-func (a alarms) normalOf(line *Line) *Listing { return a.lastWhole(line, a.doubtCut) }
-
-// choose returns a line's last normal backup, and a later one that also came before the first alarm, if there is one.
-// It fails as Invalid if the answer depends on whether a doubtful backup is sound.
+// choose returns a line's last normal backup, which comes before every alarm and every doubt, and a later one that also came
+// before the first alarm, if there is one. It fails as Invalid if the answer depends on whether a doubtful backup is sound.
 func (a alarms) choose(line *Line) (normal, later *Listing, err error) {
-	normal = a.normalOf(line)
-	if ifSound := a.lastWhole(line, a.cut); ifSound != normal {
+	if normal, err = a.lastWhole(line, a.doubtCut); err != nil {
+		return nil, nil, err
+	}
+	if ifSound, err := a.lastWhole(line, a.cut); err != nil {
+		return nil, nil, err
+	} else if ifSound != normal {
 		return nil, nil, &DoubtError{Doubtful: a.doubt, Before: normal, After: ifSound}
 	}
-	if later = a.lastWhole(line, a.first-1); later == normal {
+	if later, _ = a.lastWhole(line, a.first-1); later == normal { // it is only for a note
 		later = nil
 	}
 	return normal, later, nil
@@ -147,5 +156,7 @@ func (a alarms) choose(line *Line) (normal, later *Listing, err error) {
 // That comes before every alarm and every doubt from since on. It is nil if none is left.
 func LastNormalOf(l *Listing, backups []*Listing, since time.Time) *Listing {
 	lines := LinesOf(backups)
-	return alarmsAmong(backups, lines, since).normalOf(lines.Of(l))
+	a := alarmsAmong(backups, lines, since)
+	normal, _ := a.lastWhole(lines.Of(l), a.doubtCut) // only a filter can fail
+	return normal
 }

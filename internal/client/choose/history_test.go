@@ -1,10 +1,11 @@
-package client
+package choose
 
 import (
 	"hash/crc32"
 	"strings"
 	"time"
 
+	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
@@ -22,7 +23,8 @@ const (
 )
 
 // history turns words into a source's listing, with one backup a day from day 0. A word reads [NAME=]PATHS[-FILTERS][MARKS].
-// Each letter of PATHS is a path, and each of FILTERS a pattern. The marks are ! for unusual, ? for doubtful, < for shrunk,
+// Each letter of PATHS is a path, which @ after it makes a dated folder.
+// Each of FILTERS is a pattern. The marks are ! for unusual, ? for doubtful, < for shrunk,
 // % for an unread folder, ~ for a backup that has gone, and * for an independent one. A dot is a day with no backup,
 // and an underscore 30 of them. The name of a release says that it wrote the records which follow.
 func history(words string) (listed []*Listing) {
@@ -55,7 +57,7 @@ func backupOf(word, release string, date time.Time, earlier []*Listing) *Listing
 	}
 	paths, filters, _ := strings.Cut(strings.TrimRight(rest, "!?<%~*"), "-")
 	l := &Listing{
-		ID: BackupID{0: byte(dayOf(date)), 15: 1}, Source: paths, Job: job, Created: date, Series: crc32.ChecksumIEEE([]byte(paths)),
+		ID: vault.BackupID{0: byte(dayOf(date)), 15: 1}, Source: paths, Job: job, Created: date, Series: crc32.ChecksumIEEE([]byte(paths)),
 		Unusual: strings.Contains(word, "!"), Doubtful: strings.Contains(word, "?"), Independent: strings.Contains(word, "*"), Files: 1000,
 	}
 	if strings.Contains(word, "<") {
@@ -87,7 +89,7 @@ func placeAfter(earlier []*Listing, l *Listing) (place *api.LinePlace, previous 
 	place = &api.LinePlace{Began: milliOf(l.Created)}
 	for _, b := range earlier {
 		switch {
-		case b.SameLine(l):
+		case b.sameButForName(l):
 			if previous == nil {
 				place.Began = milliOf(b.Created)
 			}
