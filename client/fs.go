@@ -28,6 +28,7 @@ type (
 // Sequential reads are read ahead, from one file into the next. All of a client's open backups share 96 MiB for that.
 func (c *Client) OpenFS(ctx context.Context, id BackupID, options ReadOptions) *BackupFS {
 	var wasParked atomic.Bool
+	options.Paths = nil // or only the cases' files under those would be left out
 	return browse.New(ctx, c.browsed, func(ctx context.Context) (*snapshot.Snapshot, error) {
 		options := options
 		options.wasParked = wasParked.Load()

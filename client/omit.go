@@ -20,7 +20,7 @@ func (c *Client) omit(ctx context.Context, s *snapshot.Snapshot, options ReadOpt
 	switch {
 	case err != nil:
 		return fmt.Errorf("look for the erasure requests' files in backup %s: %w", s.ID(), err)
-	case !reply.Placed:
+	case !reply.Placed || !reply.Whole && len(reply.References)+len(reply.Places) > 0:
 		return vault.Errorf(Unavailable, "the node that answered is too old to say which files the erasure requests cover")
 	case len(reply.Unplaced) > 0:
 		return vault.Errorf(Failed, "nothing was restored, since it cannot be told which files of backup %s the erasure requests %q cover: "+
@@ -37,8 +37,8 @@ func (c *Client) omit(ctx context.Context, s *snapshot.Snapshot, options ReadOpt
 	if err != nil {
 		return s.Finish(err)
 	}
-	files, err := s.FilesAtOmittedPlaces(selection)
-	if err != nil {
+	var files uint64
+	if err := s.EachFileAtOmittedPlaces(selection, func(string) { files++ }); err != nil {
 		return s.Finish(err)
 	}
 	options.LeftOut(files, reply.References)

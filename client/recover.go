@@ -170,6 +170,9 @@ func (c *Client) newRecoverer(ctx context.Context, plan *RecoveryPlan, options R
 	}
 	r = &recoverer{RecoverOptions: options, plan: plan, began: time.Now()}
 	r.tasks, err = c.tasksOf(ctx, plan, options.Only, &r.unheard)
+	for _, t := range r.tasks {
+		t.withoutCases = options.WithoutCases
+	}
 	return r, err
 }
 
@@ -284,6 +287,8 @@ func (r *recoverer) restore(ctx context.Context, c *Client, t *task) (Restored, 
 	if r.Missed != nil {
 		options.Missed = func(path string, why error) { r.locked(func() { r.Missed(t.Source, path, why) }) }
 	}
+	// Files in a folder that the step does not overwrite can only be an earlier try's.
+	mayHaveCases := r.WithoutCases && !t.step.Overwrite && !t.step.Delete && !restore.IsBlank(t.Dest)
 	restored, err := c.Restore(ctx, t.Backup.ID, t.Dest, options)
 	if errors.Is(err, restore.ErrNotEmpty) || errors.Is(err, restore.ErrDrives) {
 		// An earlier try may have placed all of it without noting that, or all but what it could not read.
@@ -307,8 +312,11 @@ func (r *recoverer) restore(ctx context.Context, c *Client, t *task) (Restored, 
 	} else if errors.Is(err, restore.ErrNotEmpty) {
 		err = fmt.Errorf(`%s holds other files: empty it, or give its step "overwrite: true"`, t.Dest)
 	}
+	if err == nil && mayHaveCases {
+		err = c.checkSameCases(ctx, t, r.journal)
+	}
 	if err == nil {
-		t.noteDone(r.journal)
+		t.noteRestored(r.journal)
 	}
 	if err == nil && !r.WithoutCases {
 		cases, unknown := c.OpenCasesIn(ctx, t.Backup.ID, options.Paths...) // the source is back all the same

@@ -27,7 +27,8 @@ type task struct {
 	place   recovery.Place // as the journals spell it
 	earlier recovery.Stage // by the journal
 	// elsewhere is where the source came back to, by a link that has since been turned to this place.
-	elsewhere string
+	elsewhere    string
+	withoutCases bool
 }
 
 func (t *task) fail(err error) { t.State, t.Err = NotRecovered, err }
@@ -211,7 +212,7 @@ func (t *task) noteOthers(choice *choose.Outcome) {
 
 func (c *Client) chooseBackup(ctx context.Context, t *task, journal *recovery.Journal) {
 	var err error
-	journal.Want(t.place.Key(), t.place.PathsKey(t.step.Paths))
+	journal.Want(t.place.Key(), t.place.PathsKey(t.step.Paths), t.place.WithoutCasesKey())
 	record, known := journal.Own(t.key)
 	if choice, made := journal.Own(t.step.ChoiceKey(t.Source)); made && !known { // the step has been mended
 		record, known = recovery.Record{Backup: choice.Backup, Stage: recovery.Chosen}, true

@@ -73,12 +73,26 @@ func (c *Client) isBack(ctx context.Context, t *task, journal *recovery.Journal)
 	case found.Lacking != "":
 		return false, fmt.Errorf("it was restored earlier, but %s has none of its files now: %s", found.Lacking, startAfresh)
 	}
+	if err := c.checkSameCases(ctx, t, journal); err != nil {
+		return false, err
+	}
 	t.noteDone(journal)
 	return true, nil
 }
 
-func (t *task) noteDone(journal *recovery.Journal) {
-	journal.NoteDone(t.Source, t.Backup.ID, t.place.Key(), t.place.PathsKey(t.step.Paths), t.key)
+func (t *task) noteDone(journal *recovery.Journal, more ...string) {
+	journal.NoteDone(t.Source, t.Backup.ID, t.place.Key(), append(more, t.place.PathsKey(t.step.Paths), t.key)...)
+}
+
+// noteRestored is noteDone for what this try has restored itself.
+func (t *task) noteRestored(journal *recovery.Journal) {
+	mark := t.place.WithoutCasesKey()
+	if t.LeftOut > 0 {
+		t.noteDone(journal, mark)
+		return
+	}
+	journal.Drop(mark)
+	t.noteDone(journal)
 }
 
 // notePartly keeps later tries, of any recovery, from replacing or deleting anything in a source that lacks some paths.

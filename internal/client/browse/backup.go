@@ -24,7 +24,6 @@ import (
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/snapshot"
-	"github.com/lockvault/lockvault/internal/formats/tree"
 )
 
 const (
@@ -49,7 +48,7 @@ type Backup struct {
 // session is one stretch of reading under one lease.
 type session struct {
 	*snapshot.Snapshot
-	index  *tree.Index
+	index  *snapshot.Index
 	chunks *Cache
 
 	calls atomic.Int64 // that are running

@@ -14,7 +14,7 @@ import (
 // file is an object's backup, open under a lease.
 type file struct {
 	*snapshot.Snapshot
-	index *tree.Index
+	index *snapshot.Index
 	entry *tree.Entry
 }
 

@@ -31,6 +31,11 @@ func (p Place) PathsKey(paths []string) string {
 	return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%s %q", p.Key(), slices.Sorted(slices.Values(paths)))))
 }
 
+// WithoutCasesKey names the record which says that a place came back without some files of erasure requests.
+func (p Place) WithoutCasesKey() string {
+	return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%s without cases", p.Key())))
+}
+
 // spelling is how a recovery has named a place, and where that led at the time.
 type spelling struct {
 	Place

@@ -133,6 +133,19 @@ func (j *Journal) noteEverywhere(source string, r Record, place string, keys []s
 	})
 }
 
+// Drop forgets a record, here and in each shared journal that has it.
+func (j *Journal) Drop(key string) {
+	if _, has := j.Get(key); has {
+		j.Note(key, Record{Stage: Dropped})
+	}
+	j.eachOther(func(path string, lines []byte) error {
+		if !bytes.Contains(lines, []byte(key)) {
+			return nil
+		}
+		return tell(path, Record{Stage: Dropped}, key)
+	})
+}
+
 // NoteBegun tells each shared journal that has a place's key as back that it is about to change.
 func (j *Journal) NoteBegun(backup vault.BackupID, place string) {
 	j.eachOther(func(path string, lines []byte) error {

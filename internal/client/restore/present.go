@@ -53,6 +53,17 @@ func FindPresence(s *snapshot.Snapshot, selection snapshot.Selection, dest strin
 	return p, nil
 }
 
+// FindOmitted returns where dest has files that a backup's omitted places hold.
+func FindOmitted(s *snapshot.Snapshot, selection snapshot.Selection, dest string) (found []string, _ error) {
+	err := s.EachFileAtOmittedPlaces(selection, func(path string) {
+		place := placeIn(dest, s.Manifest, path)
+		if _, err := os.Lstat(place); !errors.Is(err, fs.ErrNotExist) {
+			found = append(found, place)
+		}
+	})
+	return found, err
+}
+
 // placeIn returns where a restore to dest puts a path of a backup.
 func placeIn(dest string, manifest *api.Manifest, path string) string {
 	if renamesDrives(manifest) {

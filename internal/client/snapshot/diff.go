@@ -69,7 +69,7 @@ type cursor struct {
 
 func (c *cursor) fill() (err error) {
 	if c.at == nil {
-		if c.at, err = c.reader.Next(); err != nil && !errors.Is(err, io.EOF) {
+		if c.at, err = c.snapshot.nextKept(c.reader); err != nil && !errors.Is(err, io.EOF) {
 			return err
 		}
 		c.at = withoutACLCopies(c.at)

@@ -81,7 +81,7 @@ func (s *Snapshot) Select(paths ...string) (Selection, error) {
 	return selection, nil
 }
 
-// Lookup returns the entry at a path of the tree.
+// Lookup returns the entry at a path of the tree, even one that is left out. It serves a restore's checks of its destination.
 func (s *Snapshot) Lookup(name string) (*tree.Entry, error) {
 	e, err := s.reader().Lookup(name)
 	return withoutACLCopies(e), err
@@ -136,6 +136,9 @@ func (s *Snapshot) Walk(top string, visit func(*tree.Entry) error) error {
 		return s.Finish(err)
 	}
 	e, err := reader.Lookup(top)
+	if err == nil && s.Omitted.hasEntry(e) {
+		err = vault.Errorf(vault.NotFound, "%q is among what is to be left out", top)
+	}
 	for err == nil && tree.Within(e.Path, top) {
 		if err = s.EnsureLease(); err == nil {
 			err = visit(withoutACLCopies(e))
@@ -150,7 +153,7 @@ func (s *Snapshot) Walk(top string, visit func(*tree.Entry) error) error {
 		if err != nil {
 			break
 		}
-		if e, err = reader.Next(); errors.Is(err, io.EOF) {
+		if e, err = s.nextKept(reader); errors.Is(err, io.EOF) {
 			return s.Finish(nil)
 		}
 	}
@@ -217,7 +220,7 @@ func (s *Snapshot) scan(reader *tree.Reader, top string, deep bool, yield func(*
 			yield(nil, err)
 			return false
 		}
-		omitted := s.Omitted.Has(e.Path, e.Kind == tree.Dir)
+		omitted := s.Omitted.hasEntry(e)
 		if omitted && e.Kind == tree.Dir {
 			_ = reader.SkipTo(tree.After(e.Path)) // Next repeats its error
 		}

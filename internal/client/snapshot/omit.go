@@ -54,6 +54,21 @@ func (o *Omission) Has(path string, isFolder bool) bool {
 	return o != nil && path != "" && (o.patterns.Excludes(path, isFolder) || o.places.Contains(path))
 }
 
+func (o *Omission) hasEntry(e *tree.Entry) bool { return o.Has(e.Path, e.Kind == tree.Dir) }
+
+// nextKept is reader.Next for what is not left out.
+func (s *Snapshot) nextKept(reader *tree.Reader) (*tree.Entry, error) {
+	for {
+		e, err := reader.Next()
+		if err != nil || !s.Omitted.hasEntry(e) {
+			return e, err
+		}
+		if e.Kind == tree.Dir {
+			_ = reader.SkipTo(tree.After(e.Path)) // Next repeats its error
+		}
+	}
+}
+
 // Unmatched returns the patterns that have left nothing out so far.
 func (o *Omission) Unmatched() []string {
 	if o == nil {
@@ -62,10 +77,10 @@ func (o *Omission) Unmatched() []string {
 	return o.patterns.Unmatched()
 }
 
-// FilesAtOmittedPlaces counts the selected entries that are not folders, and that the places leave out.
-func (s *Snapshot) FilesAtOmittedPlaces(selection Selection) (files uint64, _ error) {
+// EachFileAtOmittedPlaces gives visit the path of each selected entry that is not a folder, and that the places leave out.
+func (s *Snapshot) EachFileAtOmittedPlaces(selection Selection, visit func(path string)) error {
 	if s.Omitted == nil {
-		return 0, nil
+		return nil
 	}
 	reader := s.reader()
 	for _, place := range s.Omitted.places {
@@ -73,14 +88,14 @@ func (s *Snapshot) FilesAtOmittedPlaces(selection Selection) (files uint64, _ er
 			if vault.KindOf(err) == vault.NotFound && s.ctx.Err() == nil || vault.KindOf(err) == vault.Damaged {
 				break // the backup lacks it, or has lost it
 			} else if err != nil {
-				return 0, err
+				return err
 			}
 			if e.Kind != tree.Dir && selection.Contains(e.Path) {
-				files++
+				visit(e.Path)
 			}
 		}
 	}
-	return files, nil
+	return nil
 }
 
 // kept returns the part of a selection that is not left out.

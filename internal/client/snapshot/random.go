@@ -10,9 +10,6 @@ import (
 
 // This file serves readers that jump about in a backup. They call EnsureLease before they pass anything on.
 
-// NewIndex returns an index of the backup's tree. Pass its entries through Shown.
-func (s *Snapshot) NewIndex() *tree.Index { return tree.NewIndex(s.ctx, s.root, s.chunks.Tree) }
-
 // Shown returns an entry as a user is to see it. e may be nil.
 func Shown(e *tree.Entry) *tree.Entry { return withoutACLCopies(e) }
 

@@ -54,7 +54,7 @@ type Config struct {
 type Snapshot struct {
 	Backup   *api.Backup
 	Manifest *api.Manifest
-	// Omitted is what Entries leaves out.
+	// Omitted is what Entries, Walk, Diff and an Index leave out, which are all the ways to list a backup or to get its content.
 	Omitted *Omission
 
 	ctx     context.Context // ends with the reason why reading must stop

@@ -20,19 +20,26 @@ func (s *service) doubt(
 	if len(held.places) > 0 && !request.GetElsewhere() && !request.GetSurvey() {
 		return nil, nil
 	}
+	finding, err := in.misplaced(b, manifest, l, held, request.GetElsewhere())
+	if finding != nil || err != nil || len(held.places) > 0 || request.GetElsewhere() {
+		return finding, err
+	}
+	return in.lookalikes(ctx, s.searcher, l, b)
+}
+
+// misplaced returns a finding for a backup in which the paths may lead to the wrong place, or nil.
+func (in scope) misplaced(b *catalog.Backup, manifest *api.Manifest, l api.Layout, held holding, onlyByTop bool) (*api.Finding, error) {
 	heldAs, err := in.heldElsewhere(l, b.Source, held)
 	if heldAs != "" {
 		return &api.Finding{HeldAs: []byte(heldAs), Unreadable: fmt.Sprintf("its top is another folder, under which it holds %q: redact that path", heldAs)}, nil
-	} else if err != nil || len(held.places) > 0 || request.GetElsewhere() {
+	} else if err != nil || len(held.places) > 0 || onlyByTop {
 		return nil, err
 	}
 	if finding, err := in.behindSymlink(manifest, l, b.Source); finding != nil || err != nil {
 		return finding, err
 	}
-	if lost, err := in.cannotPlace(b, manifest, l); err != nil {
+	if lost, err := in.cannotPlace(b, manifest, l); !lost || err != nil {
 		return nil, err
-	} else if !lost {
-		return in.lookalikes(ctx, s.searcher, l, b)
 	}
 	return &api.Finding{Unreadable: "an earlier redaction dropped its record of where its files lay, so absolute paths cannot be looked for in it"}, nil
 }

@@ -31,15 +31,8 @@ const namelessTop = "\x00"
 
 // lookalikes returns a finding for a backup with lookalikes that are not ruled out, or nil.
 func (in scope) lookalikes(ctx context.Context, searcher *tree.Searcher, l api.Layout, b *catalog.Backup) (*api.Finding, error) {
-	wanted, search := in.namesakesOf(b.Source), in.newLookalikeSearch(l, b)
-	for i, name := range wanted {
-		wanted[i] = l.Fold(l.Native(name))
-	}
-	search.aboveRoots(wanted)
-	if err := search.inTree(ctx, searcher, wanted); err != nil {
-		return nil, err
-	}
-	if err := search.byPrints(ctx, searcher, in.prints, b.Source); err != nil {
+	search, wanted, err := in.searchForLookalikes(ctx, searcher, l, b)
+	if err != nil {
 		return nil, err
 	}
 	names := search.surest(wanted)
@@ -57,6 +50,19 @@ func (in scope) lookalikes(ctx context.Context, searcher *tree.Searcher, l api.L
 	}
 	finding.Unreadable = fmt.Sprintf("it holds %q, which may be the case's or somebody else's: include it, or rule it out", names[0])
 	return finding, nil
+}
+
+// searchForLookalikes returns the finished search, and the folded paths whose namesakes it has sought.
+func (in scope) searchForLookalikes(ctx context.Context, searcher *tree.Searcher, l api.Layout, b *catalog.Backup) (*lookalikeSearch, []string, error) {
+	wanted, search := in.namesakesOf(b.Source), in.newLookalikeSearch(l, b)
+	for i, name := range wanted {
+		wanted[i] = l.Fold(l.Native(name))
+	}
+	search.aboveRoots(wanted)
+	if err := search.inTree(ctx, searcher, wanted); err != nil {
+		return nil, nil, err
+	}
+	return search, wanted, search.byPrints(ctx, searcher, in.prints, b.Source)
 }
 
 // namesakesOf returns the paths whose last names make lookalikes in a source. A relative one gives way to its absolute form there.
@@ -96,6 +102,8 @@ type lookalikeSearch struct {
 	// best holds the lookalikes by name, and same those that have a fingerprint of the case's files, with one such.
 	best closest
 	same map[string]*api.Link
+	// namesakes holds all the lookalikes by name, and not only the closest.
+	namesakes []string
 }
 
 // surest returns the lookalikes to show now. The surer ones show first and alone, so that to include them takes
@@ -204,6 +212,7 @@ func (s *lookalikeSearch) inTree(ctx context.Context, searcher *tree.Searcher, w
 func (s *lookalikeSearch) note(of, name string) {
 	if s.counts(name) && !s.Within(of, name) {
 		s.best.add(s.Origin, of, name)
+		s.namesakes = append(s.namesakes, name)
 	}
 }
 

@@ -549,6 +549,7 @@ func (m *CasesInReply) CloneVT() *CasesInReply {
 	}
 	r := new(CasesInReply)
 	r.Placed = m.Placed
+	r.Whole = m.Whole
 	r.Alone = m.Alone
 	if rhs := m.References; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
@@ -2140,6 +2141,20 @@ func (m *CasesInReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Whole {
+		i--
+		if m.Whole {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xfd
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.Placed {
 		i--
 		if m.Placed {
@@ -3294,6 +3309,9 @@ func (m *CasesInReply) SizeVT() (n int) {
 		}
 	}
 	if m.Placed {
+		n += 4
+	}
+	if m.Whole {
 		n += 4
 	}
 	n += len(m.unknownFields)
@@ -6960,6 +6978,26 @@ func (m *CasesInReply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Placed = bool(v != 0)
+		case 10200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Whole", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Whole = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11888,6 +11926,26 @@ func (m *CasesInReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Placed = bool(v != 0)
+		case 10200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Whole", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Whole = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
