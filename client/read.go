@@ -51,6 +51,8 @@ type ReadOptions struct {
 	BytesPerSecond int64
 	// ParkedWAL lets WriteWAL read a file that is only parked. Without it, that fails as Unavailable.
 	ParkedWAL bool
+	// OneSiteWAL lets WriteWAL end the WAL while a site is silent, and so go without any segments that are parked there.
+	OneSiteWAL bool
 	// EndAtBranch lets WriteWAL end with the timeline that it is asked for, though the log goes on in another,
 	// or may go on at a site that is away.
 	EndAtBranch bool
@@ -81,17 +83,32 @@ func (c *Client) Read(ctx context.Context, id BackupID, options ReadOptions, vis
 func (c *Client) WriteFile(ctx context.Context, w io.Writer, id BackupID, path string, options ReadOptions) (failure error) {
 	defer giveKind(&failure)
 	options.Paths = []string{path}
-	return c.withSelection(ctx, id, options, func(s *snapshot.Snapshot, selection snapshot.Selection) error {
+	began := false
+	err := c.withSelection(ctx, id, options, func(s *snapshot.Snapshot, selection snapshot.Selection) error {
 		if s.Omitted.Has(selection[0], false) {
 			return vault.Errorf(NotFound, "%q is among what is to be left out", path)
 		}
 		out := s.Output(w)
 		return withKind(s.Stream(onlyFiles(s.Entries(selection, false)), func(_ *Entry, content io.Reader) error {
-			_, err := io.Copy(out, content)
+			written, err := io.Copy(out, content)
+			began = written > 0
 			return err
 		}))
 	})
+	if KindOf(err) == NotFound && !began {
+		return nothingWritten{err}
+	}
+	return err
 }
+
+// ErrNothingWritten is in an error of kind NotFound from WriteFile, if that came before the file's first byte.
+var ErrNothingWritten = errors.New("nothing was written")
+
+type nothingWritten struct{ error }
+
+func (e nothingWritten) Unwrap() error { return e.error }
+
+func (nothingWritten) Is(target error) bool { return target == ErrNothingWritten }
 
 // withKind gives a kind to an error of a destination, which comes from the system and has none.
 func withKind(err error) error {

@@ -213,6 +213,7 @@ func (t *task) noteOthers(choice *choose.Outcome) {
 func (c *Client) chooseBackup(ctx context.Context, t *task, journal *recovery.Journal) {
 	var err error
 	journal.Want(t.place.Key(), t.place.PathsKey(t.step.Paths), t.place.WithoutCasesKey())
+	journal.AdoptChoice(t.Source, t.step.ChoiceKey(t.Source))
 	record, known := journal.Own(t.key)
 	if choice, made := journal.Own(t.step.ChoiceKey(t.Source)); made && !known { // the step has been mended
 		record, known = recovery.Record{Backup: choice.Backup, Stage: recovery.Chosen}, true

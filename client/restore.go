@@ -120,3 +120,23 @@ func (c *Client) DiscardErased(ctx context.Context, dest string) (gone error) {
 	}
 	return gone
 }
+
+// Unfinished takes the error of a restore to dest, whose backup was chosen by some options. If what is in the way is
+// a stopped restore of the backup that those chose before a newer one was saved, it returns that backup. Otherwise nil.
+func (c *Client) Unfinished(ctx context.Context, dest string, chosenBy NewestOptions, refusal error) *Listing {
+	if !errors.Is(refusal, restore.ErrNotEmpty) {
+		return nil
+	}
+	for _, id := range restore.Staged(dest) {
+		staged, err := c.Describe(ctx, id)
+		if err != nil || !chosenBy.At.IsZero() && staged.Created.After(chosenBy.At) {
+			continue
+		}
+		then := chosenBy
+		then.At = staged.Created
+		if chosen, err := c.Newest(ctx, then); err == nil && chosen.ID == id {
+			return chosen
+		}
+	}
+	return nil
+}

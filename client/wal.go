@@ -17,7 +17,8 @@ import (
 // It fails as NotFound only if the archive ends before that file. A segment that is missing from the middle
 // fails as Damaged, and so does a missing history file that hides stored timelines. A name that is stored with two
 // contents fails as Locked. A source with no segment at all is Failed, and so is a timeline's end from which the log
-// has branched, unless options.EndAtBranch is set. If source is "", it is the credential's own.
+// has branched, unless options.EndAtBranch is set. While a site is silent, a missing segment may be parked there,
+// and fails as Unavailable unless options.OneSiteWAL is set. If source is "", it is the credential's own.
 func (c *Client) WriteWAL(ctx context.Context, to io.Writer, source, name string, options ReadOptions) (failure error) {
 	defer giveKind(&failure)
 	if source == "" {
@@ -39,6 +40,10 @@ func (c *Client) WriteWAL(ctx context.Context, to io.Writer, source, name string
 	}
 	if wal.IsSegment(name) && !slices.ContainsFunc(stored, wal.IsSegment) {
 		return vault.Errorf(Failed, "source %q holds no WAL segment at all: check its name", source)
+	}
+	if wal.IsSegment(name) && !heardBoth && !options.OneSiteWAL {
+		return vault.Errorf(Unavailable, "WAL file %s is not stored here, and may be parked at the site that does not answer: "+
+			"bring that back, or give --one-site to go on without it", name)
 	}
 	archive := c.walArchive(ctx, source, stored, options)
 	if options.ParkedWAL && !heardBoth {

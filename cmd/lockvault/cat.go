@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -32,12 +33,13 @@ func (a *app) catCommand() *cobra.Command {
 			source.Stream = args[1]
 		}
 		source.paths = args[1:]
-		c, id, err := a.chosenBackup(command.Context(), args[0], *source)
-		if err != nil {
-			return err
-		}
-		a.noteCases(command.Context(), c, id, &options, args[1])
-		return c.WriteFile(command.Context(), a.stdout, id, args[1], options)
+		ctx := command.Context()
+		return a.readChosen(ctx, args[0], *source, func(c *client.Client, id client.BackupID) (bool, error) {
+			options := options
+			a.noteCases(ctx, c, id, &options, args[1])
+			err := c.WriteFile(ctx, a.stdout, id, args[1], options)
+			return !errors.Is(err, client.ErrNothingWritten), err
+		})
 	}
 	return command
 }

@@ -50,9 +50,15 @@ func jobFlag(command *cobra.Command, into *string) {
 // isRelative reports whether an argument is "latest" or "last-normal".
 func isRelative(text string) bool { return text == client.Latest || text == client.LastNormal }
 
+// options takes the argument that the flags go with.
+func (of choice) options(text string) client.NewestOptions {
+	of.At, of.Normal, of.AlarmsSince = of.at.Last, text == client.LastNormal, of.alarmsSince.First
+	return of.NewestOptions
+}
+
 // chosenBackup connects, and finds the backup that an argument names: a whole ID, the start of one, "latest" or "last-normal".
 func (a *app) chosenBackup(ctx context.Context, text string, of choice) (c *client.Client, id client.BackupID, err error) {
-	of.At, of.Normal, of.AlarmsSince = of.at.Last, text == client.LastNormal, of.alarmsSince.First
+	of.NewestOptions = of.options(text)
 	if !of.Normal && !of.AlarmsSince.IsZero() {
 		return nil, id, vault.Errorf(vault.Invalid, "--alarms-since goes with %q", client.LastNormal)
 	}

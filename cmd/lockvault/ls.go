@@ -28,12 +28,8 @@ doubled and each byte that is not printable text is written as \xHH.`,
 	depth := command.Flags().Uint("depth", 0, "go at most `N` folders down (default: all the way)")
 	command.RunE = func(command *cobra.Command, args []string) error {
 		source.paths = args[1:]
-		c, id, err := a.chosenBackup(command.Context(), args[0], *source)
-		if err != nil {
-			return err
-		}
-		out, top := a.rows(), -1
-		return out.end(c.Walk(command.Context(), id, strings.Join(args[1:], ""), func(e *client.Entry) error {
+		ctx, out, top := command.Context(), a.rows(), -1
+		visit := func(e *client.Entry) error {
 			level := strings.Count(e.Path, "/") + min(len(e.Path), 1)
 			if top < 0 {
 				if top = level; e.Kind == client.Dir {
@@ -44,6 +40,10 @@ doubled and each byte that is not printable text is written as \xHH.`,
 				return err
 			}
 			return fs.SkipDir
+		}
+		return out.end(a.readChosen(ctx, args[0], *source, func(c *client.Client, id client.BackupID) (bool, error) {
+			err := c.Walk(ctx, id, strings.Join(args[1:], ""), visit)
+			return top >= 0, err
 		}))
 	}
 	return command

@@ -60,38 +60,50 @@ one file is written straight to it.`,
 	// Gains a restore that needs no folder (not measured). Off, since what it has written cannot be taken back at an erasure. Turn it on when
 	// another program takes the files. See journal/bugs/X2-frozen-restore.md.
 	flags.BoolVar(&asTar, "tar", false, "write a tar archive to standard output instead")
+	restoreTo := func(ctx context.Context, c *client.Client, id client.BackupID, dest string) error {
+		switch {
+		case dest == "":
+			return vault.Errorf(vault.Invalid, "DEST is empty: name a folder")
+		case client.IsDisk(dest) && (options.WithoutCases || len(options.Exclude) > 0):
+			return vault.Errorf(vault.Invalid, "nothing can be left out of an image that is written to a disk")
+		case client.IsDisk(dest):
+			return a.restoreImage(ctx, c, id, dest, options)
+		case options.DryRun:
+			return a.previewRestore(ctx, c, id, dest, options)
+		}
+		options.Confirm = func() error {
+			if *yes {
+				return nil
+			}
+			return a.confirm(ctx, fmt.Sprintf("Backup %s has no full record of what it excluded or could not read. Delete all that it lacks from %s", id, human.Name(dest)))
+		}
+		return a.restore(ctx, c, id, dest, options)
+	}
 	command.RunE = func(command *cobra.Command, args []string) error {
 		source.paths = options.Paths
 		if !asTar && (options.Overwrite || options.Delete) {
 			source.Overwrites, source.OverwritesPaths = args[1], options.Paths
 			options.AnyFolder = *yes
 		}
-		c, id, err := a.chosenBackup(command.Context(), args[0], *source)
 		defer limitMemory()()
-		switch {
-		case errors.Is(err, client.NotFound) && !asTar && !options.DryRun && !client.IsDisk(args[1]):
-			// "latest" may have named a backup that was half restored here, and then erased.
-			return cmp.Or(c.DiscardErased(command.Context(), args[1]), err)
-		case err != nil:
-			return err
-		case asTar:
-			return a.restoreTar(command.Context(), c, id, options.ReadOptions)
-		case args[1] == "":
-			return vault.Errorf(vault.Invalid, "DEST is empty: name a folder")
-		case client.IsDisk(args[1]) && (options.WithoutCases || len(options.Exclude) > 0):
-			return vault.Errorf(vault.Invalid, "nothing can be left out of an image that is written to a disk")
-		case client.IsDisk(args[1]):
-			return a.restoreImage(command.Context(), c, id, args[1], options)
-		case options.DryRun:
-			return a.previewRestore(command.Context(), c, id, args[1], options)
-		}
-		options.Confirm = func() error {
-			if *yes {
-				return nil
+		ctx, chosen, opened := command.Context(), false, false
+		options.Opened = func(l *client.Listing) { opened = true; a.noteIncomplete(l) }
+		err := a.readChosen(ctx, args[0], *source, func(c *client.Client, id client.BackupID) (_ bool, err error) {
+			if chosen = true; asTar {
+				err = a.restoreTar(ctx, c, id, options.ReadOptions)
+				return opened, err
 			}
-			return a.confirm(command.Context(), fmt.Sprintf("Backup %s has no full record of what it excluded or could not read. Delete all that it lacks from %s", id, human.Name(args[1])))
+			err = restoreTo(ctx, c, id, args[1])
+			if earlier, found := a.resume(ctx, args[0], *source, id, args[1], err); found {
+				err = restoreTo(ctx, c, earlier, args[1])
+			}
+			return opened, err
+		})
+		if !chosen && errors.Is(err, client.NotFound) && !asTar && !options.DryRun && !client.IsDisk(args[1]) {
+			// "latest" may have named a backup that was half restored here, and then erased.
+			return cmp.Or(a.client.DiscardErased(ctx, args[1]), err)
 		}
-		return a.restore(command.Context(), c, id, args[1], options)
+		return err
 	}
 	return command
 }
@@ -187,7 +199,11 @@ func (a *app) showRestore(dest string, options client.RestoreOptions, run func(c
 	var unmatched []string
 	options.Unmatched = func(pattern string) { unmatched = append(unmatched, pattern) }
 	options.LeftOut = func(files uint64, cases []string) { leftOut = files; a.noteLeftOut(files, cases) }
-	options.Opened = func(l *client.Listing) { incomplete = l.Incomplete; a.noteIncomplete(l) }
+	noteOpened := options.Opened
+	if noteOpened == nil {
+		noteOpened = a.noteIncomplete
+	}
+	options.Opened = func(l *client.Listing) { incomplete = l.Incomplete; noteOpened(l) }
 	// The bar starts late, since it would draw over a question.
 	bar := sync.OnceValue(func() *human.Progress { return human.NewProgress(a.stderr, "Restoring") })
 	options.Progress = func(done, total uint64) { bar().Set(done, total) }

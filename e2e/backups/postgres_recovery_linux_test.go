@@ -155,6 +155,7 @@ func TestPostgreSQLIsRecoveredToAMomentByTheManual(t *testing.T) {
 	stop(syscall.SIGINT)
 
 	c.Dev("kill", "east")
+	r.recovering = strings.Replace(r.recovering, "wal-fetch", "wal-fetch --one-site", 1)
 	recoverTo("second", later, "archive_mode = off\n")
 	require.Equal(t, "50001", r.sql("SELECT count(*) FROM visits"))
 }

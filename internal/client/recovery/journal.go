@@ -59,7 +59,10 @@ type Journal struct {
 	learnt  records // from the others, at the start
 	folder  string  // of the others
 	plan    string  // its file, if any
-	err     error
+	cluster string  // the key that Bind has noted
+	// siblings are the other journals of that cluster, as they were at the start.
+	siblings []records
+	err      error
 }
 
 // Key names a source's restore by all that decides its result, so a plan may be mended between tries.
@@ -161,6 +164,7 @@ func (j *Journal) Bind(cluster []byte) error {
 		}
 		j.Note(key, Record{Stage: Dropped})
 	}
+	j.cluster = own
 	j.Note(own, Record{Stage: Chosen})
 	return nil
 }
@@ -176,7 +180,7 @@ func (j *Journal) Get(key string) (Record, bool) {
 	return r, found && r.Stage != Dropped
 }
 
-// Own returns only what this recovery noted or was told. Another's choice of a backup may be days old, and does not bind it.
+// Own returns only what this recovery noted or was told. Another plan's choice of a backup may be days old, and does not bind it.
 func (j *Journal) Own(key string) (Record, bool) {
 	j.mu.Lock()
 	defer j.mu.Unlock()

@@ -43,6 +43,9 @@ func (j *Journal) Share(folder string, plan *Plan, only []string, learn bool) {
 	j.eachOther(func(_ string, lines []byte) error {
 		theirs := records{}
 		theirs.add(lines)
+		if !theirs.isOfOtherCluster(j.cluster) {
+			j.siblings = append(j.siblings, theirs)
+		}
 		for key, r := range theirs {
 			if r.Stage == Done || r.Stage == Redone {
 				j.learnt[key] = r
@@ -128,6 +131,11 @@ func (j *Journal) noteEverywhere(source string, r Record, place string, keys []s
 		// The same plan may have been mended since. A journal of 0.4.0 has only a step's Key.
 		if at < 0 && !slices.ContainsFunc(append([]string{j.partKey(wholePlan), j.partKey(source)}, keys...), has) || at >= 0 && bytes.HasPrefix(lines[at:], appendLine(nil, place, r)) {
 			return nil
+		}
+		theirs := records{}
+		theirs.add(lines)
+		if theirs.isOfOtherCluster(j.cluster) { // its steps mean other backups, so it hears only that the place is in use
+			return tell(path, r, place)
 		}
 		return tell(path, r, keys...)
 	})

@@ -227,7 +227,7 @@ func TestQ4_ASiteThatGoesInTheMiddleOfItsParkedWALDoesNotEndIt(t *testing.T) {
 		c.Cut()
 		c.Park("east", nodetest.Text(parked), once)
 		fetch := func(name string, withParked bool) error {
-			return c.Client("").WriteWAL(c.Ctx, io.Discard, "wal", name, client.ReadOptions{ParkedWAL: withParked})
+			return c.Client("").WriteWAL(c.Ctx, io.Discard, "wal", name, client.ReadOptions{ParkedWAL: withParked, OneSiteWAL: true})
 		}
 		require.NoError(t, fetch(parked, true))
 		require.ErrorIs(t, fetch(next, true), client.NotFound)
@@ -238,10 +238,33 @@ func TestQ4_ASiteThatGoesInTheMiddleOfItsParkedWALDoesNotEndIt(t *testing.T) {
 	})
 }
 
+func TestCH8_ASilentSiteDoesNotEndTheWAL(t *testing.T) {
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
+		const saved, parked = "000000010000000000000001", "000000010000000000000002"
+		once := client.BackupOptions{Source: "wal", Once: true}
+		_, err := c.Client("").Backup(c.Ctx, nodetest.Text(saved), once)
+		require.NoError(t, err)
+		fetch := func(name string, options client.ReadOptions) error {
+			return c.Client("").WriteWAL(c.Ctx, io.Discard, "wal", name, options)
+		}
+		require.ErrorIs(t, fetch(parked, client.ReadOptions{}), client.NotFound)
+		c.Cut()
+		c.Park("east", nodetest.Text(parked), once)
+		c.StopSite(nodetest.East)
+		for _, options := range []client.ReadOptions{{}, {AllWAL: true}, {ParkedWAL: true}, {EndAtBranch: true}} {
+			require.NoError(t, fetch(saved, options))
+			require.ErrorIs(t, fetch(parked, options), client.Unavailable)
+			require.ErrorIs(t, fetch("00000002.history", options), client.NotFound)
+			options.OneSiteWAL = true
+			require.ErrorIs(t, fetch(parked, options), client.NotFound)
+		}
+	})
+}
+
 func TestQ4_ASiteThatGoesDoesNotEndWALThatBothSitesParkedInTurn(t *testing.T) {
 	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
 		segment := func(n int) string { return fmt.Sprintf("00000001%016X", n) }
-		once, options := client.BackupOptions{Source: "wal", Once: true}, client.ReadOptions{ParkedWAL: true}
+		once, options := client.BackupOptions{Source: "wal", Once: true}, client.ReadOptions{ParkedWAL: true, OneSiteWAL: true}
 		for _, n := range []int{2, 3} {
 			_, err := c.Client("").Backup(c.Ctx, nodetest.Text(segment(n)), once)
 			require.NoError(t, err)
