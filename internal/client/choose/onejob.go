@@ -30,8 +30,10 @@ func (s *survey) checkOneJob(alarms alarms) error {
 }
 
 // isInSamePlace reports whether a destination cannot tell a rival from the chosen backup, and the choice matters.
+// It does not if the rival may just be the same job before an edit: a rollback spares what its backup has excluded.
 func (s *survey) isInSamePlace(rival *Line) bool {
-	return rival.Last.hasSamePaths(s.chosen) && (namesDiffer(rival.Job, s.line.Job) || !s.chosen.covers(rival.Last))
+	differs := namesDiffer(rival.Job, s.line.Job) || !s.chosen.covers(rival.Last)
+	return differs && rival.Last.hasSamePaths(s.chosen) && !s.lines.isReplaced(rival)
 }
 
 // checkToldApart fails if the chosen line may hold several jobs' dumps of one name, since their labels could not be read.
