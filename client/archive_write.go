@@ -244,7 +244,7 @@ func (w *writing) chooseAmongListed(ctx context.Context, isFirst bool) error {
 	var newest []*Listing
 	for _, lines := range jobs {
 		for _, line := range lines.All() {
-			newest = append(newest, line.Last)
+			newest = append(newest, line.Newest()...)
 		}
 	}
 	slices.SortFunc(newest, func(a, b *Listing) int { return a.Created.Compare(b.Created) })

@@ -33,7 +33,12 @@ type Line struct {
 	named time.Time
 	// resumed says that it has run again after another line of the same name, so that the name stands for two jobs.
 	resumed bool
+	// fuller are the earlier backups that leave out less than all later ones. Only a line of 0.6.0's records has any.
+	fuller []*Listing
 }
+
+// Newest returns the line's backups that no later one stands in for, as a policy judges that. Last comes last.
+func (line *Line) Newest() []*Listing { return append(slices.Clip(line.fuller), line.Last) }
 
 // Lines groups one source's backups. The zero value is empty. It holds one Listing for each line.
 type Lines struct {
@@ -58,6 +63,8 @@ func (ls *Lines) Add(l *Listing) *Line {
 	if line == nil || !l.Independent && namesDiffer(line.Job, l.Job) {
 		line = ls.begin(l)
 	} else {
+		isCovered := func(earlier *Listing) bool { return l.filters().Within(earlier.filters()) }
+		line.fuller = slices.DeleteFunc(line.Newest(), isCovered)
 		line.Previous = line.Last.Created
 		line.resumed = line.resumed || ls.byName[l.Job] != nil && ls.byName[l.Job] != line
 	}
