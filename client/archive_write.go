@@ -279,7 +279,7 @@ func (w *writing) listRequest() *api.ListRequest {
 }
 
 func (w *writing) nameParked(ctx context.Context) error {
-	unshared, err := w.Unshared(ctx, w.listRequest().Source)
+	unshared, err := w.unshared(ctx, w.listRequest().Source, false)
 	if err != nil {
 		return err
 	}

@@ -27,11 +27,16 @@ type Unshared struct {
 // Call it before List, or a backup that is committed in between is in neither.
 func (c *Client) Unshared(ctx context.Context, source string) (_ *Unshared, failure error) {
 	defer giveKind(&failure)
+	return c.unshared(ctx, source, true)
+}
+
+// unshared can do without the holds, which the restore role may not list.
+func (c *Client) unshared(ctx context.Context, source string, withHolds bool) (*Unshared, error) {
 	all, reached := &Unshared{Holds: map[BackupID][]Hold{}}, c.inReach(ctx, 0, 1)
 	for at := range vault.Site(vault.Sites) {
 		err := vault.Errorf(Unavailable, "it does not answer")
 		if i := slices.IndexFunc(reached, func(there *Client) bool { return *there.only == at }); i >= 0 {
-			err = all.ask(ctx, reached[i], source, len(reached) > 1)
+			err = all.ask(ctx, reached[i], source, withHolds && len(reached) > 1)
 		}
 		if err != nil && (!vault.Transient(err) || ctx.Err() != nil) {
 			return nil, err

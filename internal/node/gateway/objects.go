@@ -17,7 +17,9 @@ func overwriting[Request interface{ GetManifest() *api.Manifest }](
 ) func(context.Context, *vault.Identity, Request) (*api.CommitReply, error) {
 	return func(ctx context.Context, from *vault.Identity, request Request) (*api.CommitReply, error) {
 		object := request.GetManifest().GetObject()
-		if object != nil && !api.Serves(from, from.Source) {
+		dated, _ := any(request).(*api.CommitRequest)
+		isImport := dated.GetPast() != nil && from.Has(api.Custodians) // which needs its approval instead
+		if object != nil && !isImport && !api.Serves(from, from.Source) {
 			return nil, vault.Errorf(vault.Denied, "only an S3 endpoint's credential may put objects")
 		}
 		reply, err := commit(ctx, from, request)
