@@ -83,6 +83,7 @@ the design moves on, so it may describe code that has gone. The last column says
 | [Retention policies](retention-policies.md) | A period keeps its first complete backup, and not its last. | |
 | [Audit events](audit-events.md) | The twin keeps each change's event with its verdict. | |
 | [Archives](archives.md) | Sealed chunks are copied in the order of their refs, under ordinary holds. An imported ID recalls its origin, and policies plan with and without the imports. | |
+| [What an import may add](what-an-import-may-add.md) | Each backup is judged at its commit by the cluster that it enters. Archives carry the forebears of redacted copies, and a damaged backup gets a copy beside it. | |
 | [Quotas](quotas.md) | A cheap upper bound, and a measurement only when that would refuse. | |
 
 ## Jobs

@@ -61,3 +61,17 @@ func TestAR7_AnImportAddsACopyBesideADamagedBackup(t *testing.T) {
 		require.Empty(o, o.all("wal"))
 	})
 }
+
+func TestAR7_RedactingTheCopyErasesTheDamagedBackup(t *testing.T) {
+	inOffice(t, func(o office) {
+		damaged := o.patients()
+		dir, _ := o.written("jan", false)
+		o.loseAllChunks()
+		copied := o.imported(dir)[damaged]
+		require.NoError(o, o.retire("jan"))
+		dest := o.TempDir()
+		require.NoError(o, errOf(o.Restore(o.Ctx, o.redacted(copied, "1"), dest, client.RestoreOptions{})))
+		require.Equal(o, []string{"2/chart", "3/chart", "rota"}, filesIn(o.T, dest))
+		o.refusesAsErased(dir)
+	})
+}

@@ -43,7 +43,8 @@ func TestR31_WhatNeedsLevel5IsRefusedByNameUntilTheUpgradeIsFinished(t *testing.
 			there.redacted(there.patients(), "1")
 			redacted = there.moved("theirs")
 		})
-		o.Save(nodetest.Noise(1, nodetest.ParkedBytes), client.BackupOptions{Source: "db", Taken: time.Now().Add(-time.Hour)})
+		dated := client.BackupOptions{Source: "db", Taken: time.Now().Add(-time.Hour)}
+		o.Save(nodetest.Noise(1, nodetest.ParkedBytes), dated)
 		require.Equal(o, 1, o.Actions()["taken"])
 		own, _ := o.written("own", false)
 		o.loseAllChunks()
