@@ -176,7 +176,7 @@ func (a *app) noteUnthinned(u *client.Unthinned) {
 			human.Count(u.Alone, "backup"), human.Name(u.Source))
 	}
 	if u.Unwitnessed > 0 {
-		a.note("the policies keep %s of %s beyond their rules, since no later backup is known to have the same disks, named folders "+
+		a.note("the policies keep %s of %s beyond their rules, since no later backup is known to have the same command, disks, named folders "+
 			"and readable files, and to be newer for certain. Erase any whose files are gone for good",
 			human.Count(u.Unwitnessed, "backup"), human.Name(u.Source))
 	}

@@ -132,6 +132,8 @@ func (e Evidence) proves(laterPlace, place int) bool {
 		return true
 	case ours.ofLine == 0 || later.Redacted: // a copy has its original's marks
 		return false
+	case later.Stream && later.Job != "": // only the manifests tell whether one command has made both
+		return false
 	case later.Incomplete:
 		return ours.ofJob == theirs.ofJob
 	}

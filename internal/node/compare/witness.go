@@ -53,7 +53,7 @@ func (s *Service) witnesses(ctx context.Context, b *catalog.Backup, candidates [
 // That one does not serve if it lacks more, or is another job's.
 func (s *Service) lackedBy(ctx context.Context, record *catalog.Backup, earlier *openBackup) (files policy.Omissions, serves bool, _ error) {
 	later, err := s.openWhole(ctx, record)
-	if err != nil || later.manifest.Labels[api.JobLabel] != earlier.manifest.Labels[api.JobLabel] {
+	if err != nil || !later.manifest.ContinuesJob(earlier.manifest) {
 		return nil, false, err
 	}
 	if lost, err := later.lacksNamedFolderOf(earlier); lost || err != nil {

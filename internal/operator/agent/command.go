@@ -4,6 +4,8 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -24,6 +26,8 @@ import (
 // maxScriptBytes bounds what is searched for a pipeline.
 const maxScriptBytes = 4 << 20
 
+const digestBytes = 6
+
 var errCommand = errors.New("the job's command cannot be run on this machine")
 
 // shells are those that POSIX describes.
@@ -34,6 +38,8 @@ type program struct {
 	path string
 	// script is nil unless it is a batch file, or names its interpreter.
 	script []byte
+	// digest changes with its contents. It is short, since listings show it.
+	digest string
 }
 
 func findProgram(folder, name string) (*program, error) {
@@ -49,10 +55,15 @@ func findProgram(folder, name string) (*program, error) {
 		return nil, err
 	}
 	defer file.Close()
-	p, content := &program{path: path}, bufio.NewReader(file)
+	p, sum := &program{path: path}, sha256.New()
+	content := bufio.NewReader(io.TeeReader(file, sum))
 	if start, _ := content.Peek(2); string(start) == "#!" || p.isBatchFile() {
-		p.script, err = io.ReadAll(io.LimitReader(content, maxScriptBytes+1))
+		if p.script, err = io.ReadAll(io.LimitReader(content, maxScriptBytes+1)); err != nil {
+			return nil, err
+		}
 	}
+	_, err = io.Copy(io.Discard, content)
+	p.digest = hex.EncodeToString(sum.Sum(nil)[:digestBytes])
 	return p, err
 }
 

@@ -4,9 +4,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
 // startScript returns what a script prints when the agent runs it, or why it fails.
@@ -65,4 +68,16 @@ func TestEX7_ABatchFileRunsNoPipeline(t *testing.T) {
 		_, err := (&program{path: `C:\commands\records.CMD`, script: []byte(script)}).commandLine(t.Context())
 		require.Equal(t, runs, err == nil, script)
 	}
+}
+
+func TestEX8_ADumpIsLabelledWithItsCommandsDigest(t *testing.T) {
+	a, digests := &agent{Config: Config{CommandDir: t.TempDir()}}, map[string]bool{}
+	padding := strings.Repeat("#", 2*maxScriptBytes)
+	for _, text := range []string{"#!/bin/bash\nrecords", "#!/bin/bash\nbilling", "#!/bin/bash\nrecords", padding + "a", padding + "b"} {
+		require.NoError(t, os.WriteFile(filepath.Join(a.CommandDir, "dump"), []byte(text), 0o700))
+		_, labels, err := a.inputOf(t.Context(), &api.Job{Command: "dump", File: "dump.sql"})
+		require.NoError(t, err)
+		digests[labels[api.CommandLabel]] = true
+	}
+	require.Len(t, digests, 4)
 }

@@ -71,7 +71,7 @@ func (a *agent) backUp(ctx context.Context, job *api.Job, progress func(uint64))
 	if err := checkNoSecrets(job, secretFolders); err != nil {
 		return nil, err
 	}
-	input, err := a.inputOf(ctx, job)
+	input, labels, err := a.inputOf(ctx, job)
 	if err != nil {
 		return nil, err
 	}
@@ -82,7 +82,7 @@ func (a *agent) backUp(ctx context.Context, job *api.Job, progress func(uint64))
 	}
 	options := client.BackupOptions{
 		Source: a.Source, Keep: terms.Keep, Lock: terms.Lock, Park: job.Park, BytesPerSecond: int64(terms.Rate),
-		Job: job.Name, Progress: progress, TrustRestarts: a.TrustRestarts, TrustSyncs: job.TrustSyncs,
+		Job: job.Name, Labels: labels, Progress: progress, TrustRestarts: a.TrustRestarts, TrustSyncs: job.TrustSyncs,
 		Note: func(n client.Note) {
 			a.Logger.Warn("a note on a file", "kind", n.Kind, "path", n.Path, "reason", n.Reason)
 		},
@@ -101,14 +101,15 @@ func (a *agent) backUp(ctx context.Context, job *api.Job, progress func(uint64))
 	return c.Backup(ctx, input, options)
 }
 
-func (a *agent) inputOf(ctx context.Context, job *api.Job) (client.Input, error) {
+// inputOf also returns the labels that describe the input.
+func (a *agent) inputOf(ctx context.Context, job *api.Job) (client.Input, map[string]string, error) {
 	switch {
 	case job.Image != "":
-		return client.Image(job.File, job.Image), nil
+		return client.Image(job.File, job.Image), nil, nil
 	case job.Snapshot:
-		return client.Snapshot(job.Paths[0]), nil
+		return client.Snapshot(job.Paths[0]), nil, nil
 	case job.Command == "":
-		return client.Paths(job.Paths...), nil
+		return client.Paths(job.Paths...), nil, nil
 	}
 	var line []string
 	found, err := findProgram(a.CommandDir, job.Command)
@@ -116,11 +117,11 @@ func (a *agent) inputOf(ctx context.Context, job *api.Job) (client.Input, error)
 		line, err = found.commandLine(ctx)
 	}
 	if err != nil {
-		return client.Input{}, errors.Join(errCommand, err)
+		return client.Input{}, nil, errors.Join(errCommand, err)
 	}
 	command := exec.Command(line[0], line[1:]...) //nolint:noctx // the backup stops it
 	command.Stderr = a.CommandLog
-	return client.Command(job.File, command), nil
+	return client.Command(job.File, command), map[string]string{api.CommandLabel: found.digest}, nil
 }
 
 // causeOf returns one of those that mean a backup was made just if there is a result.

@@ -221,6 +221,6 @@ func TestTheClusterCannotNameAProgramOutsideTheFolderOfCommands(t *testing.T) {
 		_, err := a.backUp(t.Context(), job, nil)
 		require.ErrorContains(t, err, "no folder or arguments")
 	}
-	_, err := new(agent).inputOf(t.Context(), &api.Job{Command: "true"})
+	_, _, err := new(agent).inputOf(t.Context(), &api.Job{Command: "true"})
 	require.ErrorIs(t, err, errCommand)
 }
