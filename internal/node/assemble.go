@@ -353,6 +353,7 @@ func (n *node) openCatalog() (err error) {
 		Peers: n.gated, Server: twinChecked{n}, Log: n.rebuild.Settled(), Clock: &n.clock, Logger: n.logger, Retention: keeper, Packs: n.repair,
 		SpaceIsLow: n.packs.SpaceIsLow, NoteUnkept: n.rebuild.NoteUnkept, Closings: cases.Closings,
 		FS: n.host.FS, Dir: n.dir("marks"), Clients: n.clients, SiteBegun: n.rebuild.SiteBegun,
+		ConfirmSole: n.settings.ConfirmForSweep,
 	})
 	if err != nil {
 		return err

@@ -64,6 +64,10 @@ func (r *roll) isNamesake(id *vault.Identity) bool {
 	return id.Has(vault.RoleNode) && listed != nil && listed.SiteID() != id.Site
 }
 
+func (r *roll) isUnheardOf(id *vault.Identity) bool {
+	return id.Has(vault.RoleNode) && id.Node >= r.next
+}
+
 func (n *node) takeRoll(m *site.Map) {
 	r := &roll{siteMap: m, listed: make(map[vault.NodeID]*site.Node, len(m.Nodes)), next: m.NextNode()}
 	for _, listed := range m.Nodes {

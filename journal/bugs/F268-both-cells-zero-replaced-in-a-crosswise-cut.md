@@ -24,7 +24,7 @@ One was tried: both sides had to reach most of the second site's other cells. A 
 | The left side's cleanup sweeps the other's chunks from the shared cells. | No backup was harmed in seven runs. A cell fetches marks from the cell 0 of its own map. |
 | A cell can work for one side in the cut, and go to the other afterwards. | The other's replacement is refused, in twelve runs of twelve: it needs an answer from a half of every cell. `--accept-loss` overrides that. |
 
-**The limit of the flag.** A tester of the fix (a model) had the left cluster take the shared cells in three runs of four. It added nodes and repeated a hold, from a machine that could not reach those cells. By reading, IDs past the other's next one are no namesakes. Whether cleanup then sweeps the other's chunks was not tried. No fix was tried, and no test shows it.
+**The limit of the flag.** A tester of the fix (a model) had the left cluster take the shared cells in three runs of four. It added nodes and repeated a hold, from a machine that could not reach those cells. By reading, IDs past the other's next one are no namesakes. Whether cleanup then sweeps the other's chunks was not tried. It did sweep them, which is [KE3](KE3-rival-cluster-sweeps-the-shared-cell.md).
 
 **Cost.** None in a single cluster. The side that the shared cells have left cannot restore older backups that have chunks there. The other side has those.
 

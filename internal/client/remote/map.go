@@ -99,7 +99,7 @@ func (c *Cluster) getMap(ctx context.Context, from wire.Caller) error {
 	if err != nil {
 		return err
 	}
-	if isRival(reply.Map, c.Map()) {
+	if site.AreTwoClusters(reply.Map, c.Map()) {
 		return errRival
 	}
 	c.Learn(reply.Map)
@@ -130,20 +130,7 @@ func (c *Cluster) replace(known, confirmed *site.Map) {
 // Nor does one lead to a second cluster, which lacks this one's backups.
 func mayFollow(m, known *site.Map) bool {
 	return bytes.Equal(m.GetClusterId(), known.ClusterId) && len(m.GetSites()) == vault.Sites && len(m.GetCells()) > 0 &&
-		m.Sites[0].Incarnation >= known.Sites[0].Incarnation && m.Sites[1].Incarnation >= known.Sites[1].Incarnation && !isRival(m, known)
-}
-
-// isRival reports whether m is the map of a second cluster, as the cells that both list hand it out.
-// Addresses alone do not show that, since an operator may have edited those of a config.
-func isRival(m, known *site.Map) bool {
-	return bytes.Equal(m.GetClusterId(), known.ClusterId) && (site.AreRivals(known, m, 0) || site.AreRivals(known, m, 1)) &&
-		listsDropped(m, known) && listsDropped(known, m)
-}
-
-// listsDropped reports whether m lists a node that the other map has dropped, and so does not descend from it.
-func listsDropped(m, other *site.Map) bool {
-	next := other.NextNode()
-	return slices.ContainsFunc(m.Nodes, func(n *site.Node) bool { return n.NodeID() < next && other.Node(n.NodeID()) == nil })
+		m.Sites[0].Incarnation >= known.Sites[0].Incarnation && m.Sites[1].Incarnation >= known.Sites[1].Incarnation && !site.AreTwoClusters(m, known)
 }
 
 // supersedes reports whether m is a later map of the same cluster.

@@ -70,7 +70,7 @@ func TestF370_AClientFollowsEveryReplacementButARivals(t *testing.T) {
 			for j, m := range history {
 				require.Equal(t, j > i, supersedes(m, known), "from %d to %d", i, j)
 				require.Equal(t, j > i, supersedes(m, edited), "from %d, edited, to %d", i, j)
-				require.False(t, isRival(m, known) || isRival(m, edited))
+				require.False(t, site.AreTwoClusters(m, known) || site.AreTwoClusters(m, edited))
 			}
 		}
 

@@ -52,6 +52,8 @@ type Config struct {
 	Clients *pace.Meter
 	// NoteUnkept, if set, is called when a root reaches a slot that this cell does not keep.
 	NoteUnkept func(context.Context) error
+	// ConfirmSole, if set, fails while a second cluster of this identity may have chunks in this cell (R8).
+	ConfirmSole func(context.Context) error
 	// SpaceIsLow, if set, says when leftovers are not to be spared.
 	SpaceIsLow func() bool
 	// Closings, if set, reads from cell 0 a number that changes whenever a case closes, and is 0 while none has.

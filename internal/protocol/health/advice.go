@@ -156,7 +156,7 @@ func (j *judge) works() string {
 	}
 	switch {
 	case j.Writable && j.rival:
-		return restores + " New backups and locks work. Nothing is erased or expires while the second cluster runs."
+		return restores + " New backups and locks work. Nothing is erased, expires or is swept while the second cluster runs."
 	case j.Writable && j.erasuresWait:
 		return restores + " New backups and locks work." + erasuresWait
 	case j.Writable:

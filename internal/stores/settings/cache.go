@@ -41,7 +41,7 @@ func Cached(disk vfs.FS, dir string, first *site.Map) (*site.Map, error) {
 	if isProvisional(first) && cached.Version >= first.Version {
 		return cached, nil
 	}
-	return merge(first, cached), nil
+	return meet(first, cached), nil
 }
 
 // readCache returns nil if the file is missing or damaged.

@@ -41,13 +41,7 @@ func merge(a, b *site.Map) *site.Map {
 		m = join(a.CloneVT(), b.CloneVT())
 	}
 	m.Version, m.Change = a.Version+1, site.Rendezvous(a.Change, b.Change)
-	m.HoldsRevision = max(a.HoldsRevision, b.HoldsRevision) + 1
-	if a.Policies != nil || b.Policies != nil {
-		m.Policies = &policy.Set{
-			Policies: m.Policies.GetPolicies(), LastEdit: m.Policies.GetLastEdit(),
-			Revision: max(a.Policies.GetRevision(), b.Policies.GetRevision()) + 1,
-		}
-	}
+	raiseRevisions(m, a, b)
 	return m
 }
 

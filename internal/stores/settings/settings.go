@@ -109,8 +109,11 @@ func (s *Service) Close() error {
 	return nil
 }
 
-// take merges m, which may be nil, into this node's map. A full disk does not keep it from being used.
-func (s *Service) take(m *site.Map) error {
+// take is takeFrom for a map of this node's own cell 0, or of its own making.
+func (s *Service) take(m *site.Map) error { return s.takeFrom(0, m) }
+
+// takeFrom merges m, which may be nil, into this node's map. A full disk does not keep it from being used.
+func (s *Service) takeFrom(sender vault.NodeID, m *site.Map) error {
 	s.taking.Lock()
 	defer s.taking.Unlock()
 	sent := m
@@ -118,7 +121,10 @@ func (s *Service) take(m *site.Map) error {
 		if err := m.Check(); err != nil {
 			return err
 		}
-		m = merge(s.Map(), m)
+		if err := checkSide(s.Map(), m, s.config.Peers.Self(), sender); err != nil {
+			return err
+		}
+		m = meet(s.Map(), m)
 	}
 	if m.GetVersion() > s.Map().Version {
 		if err := checkSuccessor(s.Map(), m); err != nil {
@@ -139,7 +145,9 @@ func (s *Service) take(m *site.Map) error {
 				return err
 			}
 		}
-		if own := lineageOf(s.Map()); !covers(own, lineageOf(sent)) && !covers(lineageOf(sent), own) {
+		if areTwoClusters(s.Map(), sent) {
+			s.config.Logger.Warn("this cell was divided between two clusters, and this node has changed sides")
+		} else if own := lineageOf(s.Map()); !covers(own, lineageOf(sent)) && !covers(lineageOf(sent), own) {
 			s.config.Logger.Warn("two histories of the cluster's map have met, and are merged: check the holds on sources, the policies and the nodes", "version", m.Version)
 		}
 		alike := alikeForClients(s.Map(), m)

@@ -16,7 +16,7 @@ import (
 
 // The tiebreaker lets only one site replace the other, but an operator can override it, and levels below 4 have none. That can leave two
 // clusters of one identity, which never call each other. So the nodes of cell 0 keep asking those that were given up (R8).
-// While one of them answers for such a cluster, status says so, and nothing is removed here that it would go on restoring.
+// While one of them answers for such a cluster, status says so, and nothing is removed or swept here that it would go on restoring.
 
 const (
 	// splitCheck is how often a node of cell 0 asks.
@@ -46,6 +46,15 @@ func (s *Service) ConfirmForRemoval(ctx context.Context) error {
 		}
 	}
 	return s.Confirm(ctx)
+}
+
+// ConfirmForSweep fails while a second cluster answers, whose backups may have chunks in the cells that both list.
+// It costs nothing in a cluster that has never replaced a cell 0.
+func (s *Service) ConfirmForSweep(ctx context.Context) error {
+	if len(replacedIn(s.Map())) == 0 {
+		return nil
+	}
+	return s.ConfirmForRemoval(ctx)
 }
 
 func (s *Service) askForRemovals(waiting []struct{}) ([]struct{}, error) {

@@ -106,8 +106,9 @@ func (s *Service) trade(ctx context.Context, from wire.Caller) (taking, giving e
 	if err != nil {
 		return err, nil
 	}
-	err = s.take(reply.Map)
-	err = cmp.Or(err, s.pullRecords(ctx, vault.NodeID(reply.Node), reply.Records))
+	if err = s.takeFrom(vault.NodeID(reply.Node), reply.Map); !isForeign(err) {
+		err = cmp.Or(err, s.pullRecords(ctx, vault.NodeID(reply.Node), reply.Records))
+	}
 	offer := &Offer{Records: s.config.Records.Vector()}
 	if m := s.Map(); (&FetchRequest{Have: reply.Version, Change: reply.Change, Lineage: reply.Lineage}).lacks(m) {
 		offer.Map = m
@@ -136,7 +137,10 @@ func (s *Service) MergeWithCells(ctx context.Context) {
 // serveOffer passes a map from another cell on to this one's leader, who would otherwise find it only at its next poll.
 func (s *Service) serveOffer(ctx context.Context, from *vault.Identity, offer *Offer) (*Noted, error) {
 	had := s.edition()
-	err := s.take(offer.Map)
+	err := s.takeFrom(from.Node, offer.Map)
+	if isForeign(err) {
+		return nil, err
+	}
 	s.config.Records.Take(offer.News)
 	err = cmp.Or(err, s.pullRecords(ctx, from.Node, offer.Records))
 	if leader, _ := s.config.Log.Leader(); s.edition() != had && leader != 0 && s.isOutsider(from.Node) {

@@ -131,6 +131,41 @@ func TestR8_ASecondClusterCannotTakeAwayTheCellsThatBothList(t *testing.T) {
 	})
 }
 
+// The second cluster's new nodes have IDs that the shared cells have never heard of, and its map has gone further.
+func TestKE3_NewNodesOfASecondClusterTakeNoSharedCell(t *testing.T) {
+	t.Parallel()
+	afterACrosswiseCut(t, func(t *testing.T, with, without *rival) {
+		with.save(with.use().Client(""), "later")
+		s := without.use()
+		added := s.Reshape(s.WithNodes(new(client.Reshaping), 0, 0, 3))
+		s.Boot(added)
+		time.Sleep(time.Minute)
+		without.m = s.Secrets.Map
+		for range 3 {
+			_, err := s.ClientAmong("east", added).HoldSources(t.Context(), "*", "inquest", "the coroner asks")
+			require.ErrorIs(t, err, client.Unknown, "it cannot get into cell 1")
+		}
+		time.Sleep(time.Minute)
+		require.True(t, with.hasCellOne())
+		holds, err := with.use().Client("").SourceHolds(t.Context())
+		require.NoError(t, err)
+		require.Empty(t, holds, "the other's changes pass into this cluster")
+		with.requireRestores()
+	})
+}
+
+// The second cluster's backups may have chunks in the shared cells, and no mark keeps those.
+func TestKE3_NothingIsSweptWhileASecondClusterAnswers(t *testing.T) {
+	t.Parallel()
+	afterACrosswiseCut(t, func(t *testing.T, with, without *rival) {
+		_, err := with.use().Client("").GC(t.Context())
+		require.ErrorContains(t, err, "second cluster")
+		time.Sleep(time.Minute)
+		with.use().RequireProblem("", "erased bytes stay on disk")
+		without.requireRestores()
+	})
+}
+
 func TestF370_AClientOfTheClusterThatWasLeftStaysWithIt(t *testing.T) {
 	t.Parallel()
 	afterACrosswiseCut(t, func(t *testing.T, with, without *rival) {

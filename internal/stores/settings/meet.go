@@ -1,0 +1,41 @@
+package settings
+
+import (
+	"github.com/lockvault/lockvault/internal/formats/policy"
+	"github.com/lockvault/lockvault/internal/protocol/site"
+)
+
+// meet is merge for maps of which one may have no say in the other's cluster. That one then adds nothing.
+func meet(a, b *site.Map) *site.Map {
+	switch {
+	case !areTwoClusters(a, b):
+		return merge(a, b)
+	case prevails(a, b):
+		return supplant(a, b)
+	}
+	return supplant(b, a)
+}
+
+// supplant returns kept in a form that a node or a cell takes up in place of dropped: with a higher version and revisions.
+func supplant(kept, dropped *site.Map) *site.Map {
+	passesPolicies := kept.Policies.GetRevision() > dropped.Policies.GetRevision() || samePolicies(kept, dropped)
+	if kept.Version > dropped.Version && passesRevisions(kept, dropped) && passesPolicies {
+		return kept
+	}
+	m := kept.CloneVT()
+	m.Lineage, m.Version = lineageOf(m), max(kept.Version, dropped.Version)+1
+	m.Change = site.Rendezvous(site.Rendezvous(kept.Change, dropped.Change), m.Version)
+	raiseRevisions(m, kept, dropped)
+	return m
+}
+
+// raiseRevisions has a cell that goes by either of two maps take up m's holds and policies.
+func raiseRevisions(m, a, b *site.Map) {
+	m.HoldsRevision = max(a.HoldsRevision, b.HoldsRevision) + 1
+	if a.Policies != nil || b.Policies != nil {
+		m.Policies = &policy.Set{
+			Policies: m.Policies.GetPolicies(), LastEdit: m.Policies.GetLastEdit(),
+			Revision: max(a.Policies.GetRevision(), b.Policies.GetRevision()) + 1,
+		}
+	}
+}
