@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -77,7 +78,10 @@ func (c *Client) CheckTiebreaker(ctx context.Context, at TiebreakerOptions) (_ s
 	if held == nil {
 		return "", vault.Errorf(Failed, "the cluster has no tiebreaker: give it one with lockvault tiebreaker set")
 	}
-	if err = at.log(m).Check(held.Turn); KindOf(err) == Failed {
+	switch err = at.log(m).Check(held.Turn); {
+	case errors.Is(err, tiebreaker.ErrNotExclusive):
+		err = fmt.Errorf("%w. Move it with lockvault tiebreaker set", err)
+	case KindOf(err) == Failed:
 		err = fmt.Errorf("%w. If both sites are up, lockvault tiebreaker set starts a new turn", err)
 	}
 	return cmp.Or(at.Folder, held.Folder), err

@@ -32,8 +32,8 @@ func (a *app) tiebreakerSetCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "set FOLDER", Short: "Give the cluster a tiebreaker, move it, or end an abandoned claim", Args: cobra.ExactArgs(1),
 		Long: `Makes FOLDER the cluster's tiebreaker, and starts a new turn there. It needs the admin role and
-both sites. FOLDER must exist, lie outside both sites, and have no copy that is synchronized.
-It holds no secret. The present tiebreaker, which may be the same folder, is closed.`,
+both sites. FOLDER must exist, lie outside both sites on an NFS or SMB share or a disk, and have no
+copy that is synchronized. It holds no secret. The present tiebreaker, which may be the same folder, is closed.`,
 		Example: "  lockvault tiebreaker set /mnt/office/lockvault",
 		RunE: func(command *cobra.Command, args []string) error {
 			if args[0] == "" || old.Lost && old.Folder != "" {

@@ -50,9 +50,14 @@ func deepestExisting(folder string) (string, error) {
 	}
 }
 
-// holding follows a real path down from the root as the kernel does, so the order of the table does not matter.
-func holding(table []*mountinfo.Info, realPath string) (place Place) {
-	var current *mountinfo.Info
+func holding(table []*mountinfo.Info, realPath string) Place {
+	place, _ := follow(table, realPath)
+	return place
+}
+
+// follow goes down a real path from the root as the kernel does, so the order of the table does not matter.
+// It also returns the mount that it ends on.
+func follow(table []*mountinfo.Info, realPath string) (place Place, current *mountinfo.Info) {
 	at := "/"
 	for name := range strings.SplitSeq(realPath, "/") {
 		at = path.Join(at, name)
@@ -64,7 +69,7 @@ func holding(table []*mountinfo.Info, realPath string) (place Place) {
 			current = next
 		}
 	}
-	return place
+	return place, current
 }
 
 // mountedOn returns the mount at a point of the mount below. With none below, it is one whose parent the table lacks.

@@ -151,7 +151,7 @@ func (s *Service) Cluster(ctx context.Context, request *api.StatusRequest) *api.
 	m := s.config.Peers.Map()
 	reply := &api.StatusReply{MaxSkew: m.Settings.MaxSkew, FormatLevel: uint32(m.Level())}
 	reply.NoTiebreaker = m.Level() >= vault.LineLevel && m.Settings.Tiebreaker == nil
-	reply.DefaultTiebreaker = m.Settings.Tiebreaker.GetByDefault()
+	reply.DefaultTiebreaker, reply.Tiebreaker = m.Settings.Tiebreaker.GetByDefault(), m.Settings.Tiebreaker.GetFolder()
 	if g := m.Generation(); g != nil {
 		reply.SecretGeneration, reply.SecretInForce, reply.SecretComplete = g.Number, !g.Changing(), g.Complete
 	}

@@ -78,6 +78,8 @@ type StatusReply struct {
 	NoTiebreaker bool `protobuf:"varint,1500,opt,name=no_tiebreaker,json=noTiebreaker,proto3" json:"no_tiebreaker,omitempty"`
 	// It has one whose place nobody chose.
 	DefaultTiebreaker bool `protobuf:"varint,1501,opt,name=default_tiebreaker,json=defaultTiebreaker,proto3" json:"default_tiebreaker,omitempty"`
+	// Its folder, which only a client can judge.
+	Tiebreaker string `protobuf:"bytes,10400,opt,name=tiebreaker,proto3" json:"tiebreaker,omitempty"`
 	// As in site.Generation (level 4).
 	SecretGeneration uint32 `protobuf:"varint,3600,opt,name=secret_generation,json=secretGeneration,proto3" json:"secret_generation,omitempty"`
 	SecretInForce    bool   `protobuf:"varint,3601,opt,name=secret_in_force,json=secretInForce,proto3" json:"secret_in_force,omitempty"`
@@ -149,6 +151,13 @@ func (x *StatusReply) GetDefaultTiebreaker() bool {
 		return x.DefaultTiebreaker
 	}
 	return false
+}
+
+func (x *StatusReply) GetTiebreaker() string {
+	if x != nil {
+		return x.Tiebreaker
+	}
+	return ""
 }
 
 func (x *StatusReply) GetSecretGeneration() uint32 {
@@ -490,13 +499,16 @@ const file_internal_protocol_api_health_proto_rawDesc = "" +
 	"\n" +
 	"\"internal/protocol/api/health.proto\x12\rlockvault.api\x1a\"internal/protocol/api/status.proto\"%\n" +
 	"\rStatusRequest\x12\x14\n" +
-	"\x05quick\x18\x01 \x01(\bR\x05quick\"\xd4\x02\n" +
+	"\x05quick\x18\x01 \x01(\bR\x05quick\"\xf5\x02\n" +
 	"\vStatusReply\x12/\n" +
 	"\x05sites\x18\x01 \x03(\v2\x19.lockvault.api.SiteStatusR\x05sites\x12\x19\n" +
 	"\bmax_skew\x18\x02 \x01(\x03R\amaxSkew\x12\"\n" +
 	"\fformat_level\x18\xc0\x02 \x01(\rR\vformatLevel\x12$\n" +
 	"\rno_tiebreaker\x18\xdc\v \x01(\bR\fnoTiebreaker\x12.\n" +
-	"\x12default_tiebreaker\x18\xdd\v \x01(\bR\x11defaultTiebreaker\x12,\n" +
+	"\x12default_tiebreaker\x18\xdd\v \x01(\bR\x11defaultTiebreaker\x12\x1f\n" +
+	"\n" +
+	"tiebreaker\x18\xa0Q \x01(\tR\n" +
+	"tiebreaker\x12,\n" +
 	"\x11secret_generation\x18\x90\x1c \x01(\rR\x10secretGeneration\x12'\n" +
 	"\x0fsecret_in_force\x18\x91\x1c \x01(\bR\rsecretInForce\x12(\n" +
 	"\x0fsecret_complete\x18\x92\x1c \x01(\bR\x0esecretComplete\"Q\n" +

@@ -46,6 +46,7 @@ func (m *StatusReply) CloneVT() *StatusReply {
 	r.FormatLevel = m.FormatLevel
 	r.NoTiebreaker = m.NoTiebreaker
 	r.DefaultTiebreaker = m.DefaultTiebreaker
+	r.Tiebreaker = m.Tiebreaker
 	r.SecretGeneration = m.SecretGeneration
 	r.SecretInForce = m.SecretInForce
 	r.SecretComplete = m.SecretComplete
@@ -260,6 +261,17 @@ func (m *StatusReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Tiebreaker) > 0 {
+		i -= len(m.Tiebreaker)
+		copy(dAtA[i:], m.Tiebreaker)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Tiebreaker)))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x8a
+		i--
+		dAtA[i] = 0x82
 	}
 	if m.SecretComplete {
 		i--
@@ -727,6 +739,10 @@ func (m *StatusReply) SizeVT() (n int) {
 	if m.SecretComplete {
 		n += 4
 	}
+	l = len(m.Tiebreaker)
+	if l > 0 {
+		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1122,6 +1138,38 @@ func (m *StatusReply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SecretComplete = bool(v != 0)
+		case 10400:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tiebreaker", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Tiebreaker = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2278,6 +2326,42 @@ func (m *StatusReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.SecretComplete = bool(v != 0)
+		case 10400:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tiebreaker", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Tiebreaker = stringValue
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -36,6 +36,9 @@ func Prepare(dir string, m *site.Map) (*site.Tiebreaker, error) {
 		return nil, err
 	}
 	log := In(dir, m)
+	if err := log.checkExclusive(); err != nil {
+		return nil, err
+	}
 	if err := os.Mkdir(log.dir, folderMode); errors.Is(err, fs.ErrNotExist) {
 		return nil, vault.Errorf(vault.Invalid, "there is no folder %q for the tiebreaker: mount its share, or make it", dir)
 	} else if err != nil && !errors.Is(err, fs.ErrExist) {
@@ -75,11 +78,17 @@ func (l Log) Close() error { return l.Begin("") }
 
 // Check fails unless either site could claim a turn.
 func (l Log) Check(turn string) error {
+	if err := l.checkExclusive(); err != nil {
+		return err
+	}
 	return l.update(func(s *state) error { return l.admit(s, turn, "") })
 }
 
 // Claim takes a turn for the site that stays, and returns the next. That site may claim it again, as after a crash.
 func (l Log) Claim(turn, survivor string) (next string, _ error) {
+	if err := l.checkExclusive(); err != nil {
+		return "", err
+	}
 	mine := claim{Survivor: survivor, Next: rand.Text(), Made: time.Now().UTC().Truncate(time.Second)}
 	return mine.Next, l.update(func(s *state) error {
 		err := l.admit(s, turn, survivor)

@@ -2,6 +2,7 @@ package dev
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -19,7 +20,11 @@ func (c *Cluster) foundTiebreaker(m *site.Map) error {
 	if err := os.MkdirAll(c.path(tiebreakerDir), 0o700); err != nil {
 		return err
 	}
-	return tiebreaker.Found(c.path(tiebreakerDir), m)
+	err := tiebreaker.Found(c.path(tiebreakerDir), m)
+	if errors.Is(err, tiebreaker.ErrNotExclusive) {
+		return nil // the cluster runs without one, and status says so
+	}
+	return err
 }
 
 // Tiebreaker returns the folder of a map's tiebreaker. The one that Up made moves with the cluster's folder.
