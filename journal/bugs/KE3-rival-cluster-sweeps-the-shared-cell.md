@@ -22,6 +22,8 @@ Fixed, at any format level.
 | No node ever takes a rival's map | The halves of a divided cell would serve different clusters for good, and neither cluster could become healthy. |
 | The fixed order alone, whoever sends the map | A cell that had long served one cluster at both sites would go over when the other first appeared. |
 
+**A wrong guess.** A cycle that stands still seemed to cost only space. The tester's script then could save no backup: the second cluster had run two cycles in its half of the shared cell, and claims under that epoch waited for a cycle that the first cluster's cell 0 could now never apply. So a cell that has leapt ends the cycle before without touching a pack (`cleanup.confirmSole`).
+
 **Tests.** `TestKE3_NewNodesOfASecondClusterTakeNoSharedCell` and `TestKE3_NothingIsSweptWhileASecondClusterAnswers` failed before the fix. Three more in `settings/sides_test.go` check the order.
 
 **Cost.** None in a cluster that has never replaced a cell 0. In any other, a sweep needs a cell 0, and after an override it waits up to a second for the replaced nodes.

@@ -163,6 +163,12 @@ func TestKE3_NothingIsSweptWhileASecondClusterAnswers(t *testing.T) {
 		time.Sleep(time.Minute)
 		with.use().RequireProblem("", "erased bytes stay on disk")
 		without.requireRestores()
+
+		// These are too large for one call, and so claim chunks under the epoch that the other cluster has left in cell 1.
+		for i := range uint64(2) {
+			_, err := with.use().Client("").Backup(t.Context(), nodetest.Noise(i, 12<<20), client.BackupOptions{Source: fmt.Sprint("s", i)})
+			require.NoError(t, err)
+		}
 	})
 }
 
