@@ -145,6 +145,7 @@ func (t trailOf) CopyTrail(ctx context.Context) { t.twin.CopyTrail(ctx) }
 func (n *node) openReplica() (err error) {
 	n.replica, err = recordstore.OpenReplica(recordstore.ReplicaConfig{
 		Server: n.server, Log: n.cell, Logger: n.logger, FS: n.host.FS, Dirs: []string{n.dir(settingsDir), n.stateDir()},
+		Map: n.peers.Map(), LoggedMap: settings.LoggedMap,
 	})
 	if err == nil {
 		n.start(n.replica.Run)
@@ -154,7 +155,10 @@ func (n *node) openReplica() (err error) {
 }
 
 func (n *node) openSpare() (err error) {
-	config := recordstore.ReplicaConfig{Server: n.server, Log: n.cell, Logger: n.logger, FS: n.host.FS, Dirs: []string{n.stateDir()}}
+	config := recordstore.ReplicaConfig{
+		Server: n.server, Log: n.cell, Logger: n.logger, FS: n.host.FS, Dirs: []string{n.stateDir()},
+		Map: n.peers.Map(), LoggedMap: settings.LoggedMap,
+	}
 	n.spare, err = recordstore.OpenSpare(config, func() vault.Level { return n.peers.Map().Level() })
 	if err == nil && n.peers.Self().Cell == 0 {
 		n.start(n.spare.Run)
@@ -215,10 +219,13 @@ func (n *node) openSettings() (err error) {
 		Open:       func() bool { return n.rebuild.Compared() },
 		ReachLevel: n.level.Reach,
 		Dial:       n.peers.Dial,
+		OpenKeys:   n.config.OpenKeys,
 		OnChange: func(m *site.Map) {
 			if n.config.Lend {
 				return
 			}
+			n.replica.Follow(m)
+			n.spare.Follow(m)
 			n.keepLastMap(m)
 			n.peers.SetMap(m)
 			n.takeRoll(m)

@@ -99,6 +99,15 @@ func (n *Node) Ring(m *site.Map) *keyring.Ring {
 	return keyring.Open(m.Generation(), n.MasterSecret, n.Former, n.ID, n.Credential.Key)
 }
 
+// OpenKeys returns the keys of a generation and of all before it, or nil if the node cannot open them.
+func (n *Node) OpenKeys(g *site.Generation) []keyring.Keys {
+	secret, former, err := keyring.SecretOf(g, n.MasterSecret, n.ID, n.Credential.Key)
+	if err != nil {
+		return nil
+	}
+	return append(former, secret.Keys())
+}
+
 // TLS returns the settings for accepting connections and for dialling other nodes.
 // They renew the node's working certificate as the cluster's date moves.
 func (n *Node) TLS(date func() int64) (server, client *tls.Config, err error) {

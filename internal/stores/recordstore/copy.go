@@ -57,7 +57,7 @@ func (s *Store) servePull(ctx context.Context, _ *vault.Identity, request *PullR
 	state, release := s.config.Log.Snapshot()
 	defer release()
 	reply := pageOf(state, record.AnyKind, request)
-	reply.Owed = records.OwedToHome(state)
+	reply.Owed, reply.Generation = records.OwedToHome(state), s.config.Replica.generationOfLog(state)
 	return reply, nil
 }
 
@@ -72,17 +72,17 @@ func (s *Store) Copy(ctx context.Context, from wire.Caller, barrier bool) error 
 
 // absorb logs what this node's replica has and the log lacks, as after the cell has gone back to old disks.
 func (s *Store) absorb(ctx context.Context) error {
-	kept := s.config.Replica.State()
-	if s.logged().Covers(records.VectorOf(kept)) {
+	kept := s.config.Replica.current.Load()
+	if s.logged().Covers(kept.vector) {
 		return nil
 	}
 	return s.logFrom(ctx, func(request *PullRequest) (*PullReply, error) {
-		return pageOf(kept, record.AnyKind, request), nil
+		return kept.page(record.AnyKind, request), nil
 	})
 }
 
 func (s *Store) logFrom(ctx context.Context, from source) error {
-	return transfer(s.logged(), from, func(page *records.Page) error {
+	return transfer(s.logged(), s.config.Replica.onlyCurrent(from), func(page *records.Page) error {
 		var needed bool
 		s.config.Log.View(func(r rsm.Reader) { needed = records.Needs(r, page) })
 		if !needed {

@@ -93,8 +93,10 @@ type PullReply struct {
 	// Absent after the last page.
 	Next []byte `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
 	// That of the copy from which the page was read.
-	Vector        *record.Vector  `protobuf:"bytes,3,opt,name=vector,proto3" json:"vector,omitempty"`
-	Owed          []*records.Owed `protobuf:"bytes,4,rep,name=owed,proto3" json:"owed,omitempty"`
+	Vector *record.Vector  `protobuf:"bytes,3,opt,name=vector,proto3" json:"vector,omitempty"`
+	Owed   []*records.Owed `protobuf:"bytes,4,rep,name=owed,proto3" json:"owed,omitempty"`
+	// The last generation of the master secret that the copy's holder has heard of. It counts from level 5.
+	Generation    uint32 `protobuf:"varint,10400,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -155,6 +157,13 @@ func (x *PullReply) GetOwed() []*records.Owed {
 		return x.Owed
 	}
 	return nil
+}
+
+func (x *PullReply) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
 }
 
 // Standing is how far a site's log is.
@@ -352,12 +361,15 @@ const file_internal_stores_recordstore_recordstore_proto_rawDesc = "" +
 	"\vPullRequest\x12.\n" +
 	"\x05since\x18\x01 \x01(\v2\x18.lockvault.record.VectorR\x05since\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\fR\x05after\x12\x18\n" +
-	"\abarrier\x18\x03 \x01(\bR\abarrier\"\xb2\x01\n" +
+	"\abarrier\x18\x03 \x01(\bR\abarrier\"\xd3\x01\n" +
 	"\tPullReply\x122\n" +
 	"\arecords\x18\x01 \x03(\v2\x18.lockvault.record.RecordR\arecords\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\fR\x04next\x120\n" +
 	"\x06vector\x18\x03 \x01(\v2\x18.lockvault.record.VectorR\x06vector\x12+\n" +
-	"\x04owed\x18\x04 \x03(\v2\x17.lockvault.records.OwedR\x04owed\"R\n" +
+	"\x04owed\x18\x04 \x03(\v2\x17.lockvault.records.OwedR\x04owed\x12\x1f\n" +
+	"\n" +
+	"generation\x18\xa0Q \x01(\rR\n" +
+	"generation\"R\n" +
 	"\bStanding\x120\n" +
 	"\x06vector\x18\x01 \x01(\v2\x18.lockvault.record.VectorR\x06vector\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x06R\x05fence\"G\n" +

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/lockvault/lockvault/internal/formats/record"
 	"github.com/lockvault/lockvault/internal/log/records"
 	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 	"github.com/lockvault/lockvault/internal/stores/summed"
 )
@@ -44,9 +46,13 @@ type ReplicaConfig struct {
 	FS     vfs.FS
 	// Dirs each get a copy. The last lies outside the data folder, and so outlasts an old or empty disk (R16).
 	Dirs []string
+	// Map is the node's at its start, and LoggedMap reads the one in a state of Log. Both matter only after a rotation.
+	Map       *site.Map
+	LoggedMap func(rsm.Reader) *site.Map
 }
 
-// Replica is a node's own copy of the kinds by which it judges clients. It only ever gains writes.
+// Replica is a node's own copy of the kinds by which it judges clients. It only ever gains writes, but for
+// those of a replaced master secret: see generations.go.
 // The messages that keep the map fresh carry its vector, and package settings has it pull what it lacks (R20).
 type Replica struct {
 	scope
@@ -55,9 +61,10 @@ type Replica struct {
 	watch   atomic.Pointer[func()]
 	wake    pace.Bell
 
-	taking  pace.Lock
-	store   rsm.Mem
-	unsaved bool
+	taking      pace.Lock
+	generations generations
+	store       rsm.Mem
+	unsaved     bool
 	// exposed says that the copy outside the data folder is out of date.
 	exposed atomic.Bool
 }
@@ -65,14 +72,21 @@ type Replica struct {
 // replicaState is a frozen copy of the store.
 type replicaState struct {
 	rsm.Reader
+	generations
 	vector *record.Vector
+}
+
+func (s *replicaState) page(wanted func(record.Kind) bool, request *PullRequest) *PullReply {
+	reply := pageOf(s, wanted, request)
+	reply.Generation = s.own
+	return reply
 }
 
 // OpenReplica merges the files that it finds. A damaged one counts as none, since other nodes have the records too.
 func OpenReplica(config ReplicaConfig) (*Replica, error) { return open(config, onNodes) }
 
 func open(config ReplicaConfig, of scope) (*Replica, error) {
-	r := &Replica{scope: of, config: config, wake: pace.NewBell()}
+	r := &Replica{scope: of, config: config, wake: pace.NewBell(), generations: generationsOf(config.Map)}
 	var found []*record.Vector
 	for _, dir := range config.Dirs {
 		delta, err := readFile(config.FS, dir, r.file)
@@ -90,7 +104,7 @@ func open(config ReplicaConfig, of scope) (*Replica, error) {
 		r.exposed.Store(!vector.Covers(r.Vector()))
 	}
 	r.pull.Handle(config.Server, func(_ context.Context, _ *vault.Identity, request *PullRequest) (*PullReply, error) {
-		return pageOf(r.State(), r.kinds, request), nil
+		return r.current.Load().page(r.kinds, request), nil
 	})
 	config.Log.Watch(rsm.Records, func([]byte) { r.wake.Ring() })
 	return r, nil
@@ -105,7 +119,7 @@ func (r *Replica) Vector() *record.Vector { return r.current.Load().vector }
 // Lasting reports whether all that Vector has returned would outlast the data folder. If not, it tries again to make it so.
 func (r *Replica) Lasting() bool {
 	if r.exposed.Load() {
-		r.Take()
+		r.Take(0)
 	}
 	return !r.exposed.Load()
 }
@@ -132,8 +146,11 @@ func (r *Replica) Close() error {
 func (r *Replica) TakeLog() {
 	state, release := r.config.Log.Snapshot()
 	defer release()
+	generation := r.generationOfLog(state)
 	_ = r.takeFrom(func(request *PullRequest) (*PullReply, error) { // one snapshot cannot fail
-		return pageOf(state, r.kinds, request), nil
+		reply := pageOf(state, r.kinds, request)
+		reply.Generation = generation
+		return reply, nil
 	})
 }
 
@@ -145,12 +162,18 @@ func (r *Replica) Pull(ctx context.Context, from wire.Caller) error {
 // takeFrom reads all the pages first, so that readers see a change whole and a silent source holds up no other.
 func (r *Replica) takeFrom(from source) error {
 	var pages []*record.Delta
-	err := transfer(r.Vector(), from, func(page *records.Page) error {
+	oldest := uint32(math.MaxUint32)
+	noting := func(request *PullRequest) (*PullReply, error) {
+		reply, err := from(request)
+		oldest = min(oldest, reply.GetGeneration())
+		return reply, err
+	}
+	err := transfer(r.Vector(), noting, func(page *records.Page) error {
 		pages = append(pages, page.Delta)
 		return nil
 	})
 	if err == nil {
-		r.Take(pages...)
+		r.Take(oldest, pages...)
 	}
 	return err
 }
@@ -165,10 +188,13 @@ func (r *Replica) NewsFor(theirs *record.Vector) *record.Delta {
 	return news
 }
 
-// Take merges pages of another copy.
-func (r *Replica) Take(pages ...*record.Delta) {
+// Take merges pages of another copy, unless the generation of that has been replaced.
+func (r *Replica) Take(generation uint32, pages ...*record.Delta) {
 	r.taking.Lock()
 	defer r.taking.Unlock()
+	if generation < r.generations.least {
+		pages = nil
+	}
 	changed := false
 	for _, page := range pages {
 		changed = records.Merge(&r.store, page) || changed
@@ -182,7 +208,7 @@ func (r *Replica) Take(pages ...*record.Delta) {
 }
 
 func (r *Replica) publish() {
-	r.current.Store(&replicaState{r.store.Clone(), records.VectorOf(&r.store)})
+	r.current.Store(&replicaState{r.store.Clone(), r.generations, records.VectorOf(&r.store)})
 	if changed := r.watch.Load(); changed != nil {
 		(*changed)()
 	}

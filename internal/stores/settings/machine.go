@@ -65,7 +65,11 @@ func Apply(store rsm.Writer, at *rsm.Entry, raw []byte) ([]byte, error) {
 		if err := next.Check(); err != nil {
 			return nil, err
 		}
-		next, check = merge(old, next), checkSuccessor
+		if max(old.Level(), next.Level()) >= vault.ProofLevel { // no log of an earlier release has such a map
+			next, check = meet(old, next), checkMet
+		} else {
+			next, check = merge(old, next), checkSuccessor
+		}
 	}
 	if next.GetVersion() <= old.GetVersion() {
 		return nil, nil

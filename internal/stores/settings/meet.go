@@ -1,19 +1,34 @@
 package settings
 
 import (
+	"bytes"
+
 	"github.com/lockvault/lockvault/internal/formats/policy"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 )
 
-// meet is merge for maps of which one may have no say in the other's cluster. That one then adds nothing.
+// meet is merge for maps of which one may have no say: it is from under a replaced master secret (generations.go),
+// or a second cluster's (sides.go). That one then adds nothing.
 func meet(a, b *site.Map) *site.Map {
 	switch {
+	case outdates(a, b):
+		return supplant(a, b)
+	case outdates(b, a):
+		return supplant(b, a)
 	case !areTwoClusters(a, b):
 		return merge(a, b)
 	case prevails(a, b):
 		return supplant(a, b)
 	}
 	return supplant(b, a)
+}
+
+// checkMet is checkSuccessor for the map that meet has made. What was raised under a replaced secret may go down again.
+func checkMet(old, next *site.Map) error {
+	if outdates(next, old) && bytes.Equal(next.ClusterId, old.ClusterId) {
+		return next.Check()
+	}
+	return checkSuccessor(old, next)
 }
 
 // supplant returns kept in a form that a node or a cell takes up in place of dropped: with a higher version and revisions.

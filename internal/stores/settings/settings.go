@@ -2,12 +2,14 @@
 // and in a cache on every node's disk, from which nodes work when cell 0 is down.
 //
 // A node's map only ever gains changes, and its version only rises. The first site orders changes, and is never
-// more than one ahead of the second. Maps whose histories have parted are merged wherever they meet.
+// more than one ahead of the second. Maps whose histories have parted are merged wherever they meet, unless one has
+// no say in the other's cluster: see meet.
 //
 // Its messages also keep each node's copy of the records as fresh as its map: see records.go.
 package settings
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"sync/atomic"
@@ -20,6 +22,7 @@ import (
 	"github.com/lockvault/lockvault/internal/log/requests"
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/keyring"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 	"github.com/lockvault/lockvault/internal/stores/recordstore"
@@ -42,6 +45,8 @@ type Config struct {
 	ReachLevel func(vault.Level) error
 	// Open reports whether the cell has caught up with its twin (R16).
 	Open func() bool
+	// OpenKeys returns the keys of a generation and of all before it, or nil if this node cannot open them.
+	OpenKeys func(*site.Generation) []keyring.Keys
 	// Dial reaches a node that the map no longer lists.
 	Dial func(*site.Node) (to wire.Caller, done func())
 }
@@ -121,13 +126,13 @@ func (s *Service) takeFrom(sender vault.NodeID, m *site.Map) error {
 		if err := m.Check(); err != nil {
 			return err
 		}
-		if err := checkSide(s.Map(), m, s.config.Peers.Self(), sender); err != nil {
+		if err := cmp.Or(checkSide(s.Map(), m, s.config.Peers.Self(), sender), s.checkSecret(m)); err != nil {
 			return err
 		}
 		m = meet(s.Map(), m)
 	}
 	if m.GetVersion() > s.Map().Version {
-		if err := checkSuccessor(s.Map(), m); err != nil {
+		if err := checkMet(s.Map(), m); err != nil {
 			return err
 		}
 		self := s.config.Peers.Self()
@@ -145,11 +150,7 @@ func (s *Service) takeFrom(sender vault.NodeID, m *site.Map) error {
 				return err
 			}
 		}
-		if areTwoClusters(s.Map(), sent) {
-			s.config.Logger.Warn("this cell was divided between two clusters, and this node has changed sides")
-		} else if own := lineageOf(s.Map()); !covers(own, lineageOf(sent)) && !covers(lineageOf(sent), own) {
-			s.config.Logger.Warn("two histories of the cluster's map have met, and are merged: check the holds on sources, the policies and the nodes", "version", m.Version)
-		}
+		s.warnOfMeeting(sent, m)
 		alike := alikeForClients(s.Map(), m)
 		if s.current.Store(m); !alike {
 			s.clientsNeed.Store(m.Version)
@@ -164,4 +165,19 @@ func (s *Service) takeFrom(sender vault.NodeID, m *site.Map) error {
 		s.saved = m.Version
 	}
 	return nil
+}
+
+// warnOfMeeting comes before this node's map gives way to the one that it has made of that and another.
+func (s *Service) warnOfMeeting(sent, made *site.Map) {
+	own := s.Map()
+	ahead, behind := covers(lineageOf(own), lineageOf(sent)), covers(lineageOf(sent), lineageOf(own))
+	switch {
+	case ahead || behind:
+	case outdates(own, sent) || outdates(sent, own):
+		s.config.Logger.Warn("changes to the cluster's map that were made under a replaced master secret are void", "version", made.Version)
+	case areTwoClusters(own, sent):
+		s.config.Logger.Warn("this cell was divided between two clusters, and this node has changed sides")
+	default:
+		s.config.Logger.Warn("two histories of the cluster's map have met, and are merged: check the holds on sources, the policies and the nodes", "version", made.Version)
+	}
 }

@@ -358,7 +358,9 @@ type Offer struct {
 	Map     *site.Map              `protobuf:"bytes,1,opt,name=map,proto3" json:"map,omitempty"`
 	Records *record.Vector         `protobuf:"bytes,270,opt,name=records,proto3" json:"records,omitempty"`
 	// The first page of those that the other node lacks, so that it seldom has to call back.
-	News          *record.Delta `protobuf:"bytes,680,opt,name=news,proto3" json:"news,omitempty"`
+	News *record.Delta `protobuf:"bytes,680,opt,name=news,proto3" json:"news,omitempty"`
+	// Level 5: the generation of the master secret under which the sender has taken those.
+	Generation    uint32 `protobuf:"varint,10400,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -412,6 +414,13 @@ func (x *Offer) GetNews() *record.Delta {
 		return x.News
 	}
 	return nil
+}
+
+func (x *Offer) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
 }
 
 // Notice says that the sender has a map of this version.
@@ -543,11 +552,14 @@ const file_internal_stores_settings_settings_proto_rawDesc = "" +
 	"\x06lodged\x18\xb7\x01 \x03(\v2\x14.lockvault.site.StepR\x06lodged\x123\n" +
 	"\arecords\x18\x8e\x02 \x01(\v2\x18.lockvault.record.VectorR\arecords\x12\x13\n" +
 	"\x04node\x18\x8f\x02 \x01(\rR\x04node\x12\x19\n" +
-	"\aunsaved\x18\xc8\x06 \x01(\bR\aunsavedJ\x04\bn\x10o\"\x91\x01\n" +
+	"\aunsaved\x18\xc8\x06 \x01(\bR\aunsavedJ\x04\bn\x10o\"\xb2\x01\n" +
 	"\x05Offer\x12%\n" +
 	"\x03map\x18\x01 \x01(\v2\x13.lockvault.site.MapR\x03map\x123\n" +
 	"\arecords\x18\x8e\x02 \x01(\v2\x18.lockvault.record.VectorR\arecords\x12,\n" +
-	"\x04news\x18\xa8\x05 \x01(\v2\x17.lockvault.record.DeltaR\x04news\"\x8b\x01\n" +
+	"\x04news\x18\xa8\x05 \x01(\v2\x17.lockvault.record.DeltaR\x04news\x12\x1f\n" +
+	"\n" +
+	"generation\x18\xa0Q \x01(\rR\n" +
+	"generation\"\x8b\x01\n" +
 	"\x06Notice\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x122\n" +
 	"\alineage\x18\xb4\x01 \x01(\v2\x17.lockvault.site.LineageR\alineage\x123\n" +

@@ -47,7 +47,9 @@ func checkSide(own, sent *site.Map, self *site.Node, sender vault.NodeID) error 
 }
 
 // isForeign reports whether take has refused a map as another cluster's. Its sender's records are that cluster's too.
-func isForeign(err error) bool { return errors.Is(err, errSplit) }
+func isForeign(err error) bool {
+	return errors.Is(err, errSplit) || errors.Is(err, errOtherSecret) || errors.Is(err, errLostSecret)
+}
 
 // MayCall reports whether a node that m has yet to list may make a call. After a replacement of a cell 0 it could be
 // a second cluster's, so it must first bring a map that lists it.

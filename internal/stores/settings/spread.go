@@ -114,6 +114,9 @@ func (s *Service) trade(ctx context.Context, from wire.Caller) (taking, giving e
 		offer.Map = m
 	}
 	if offer.Map != nil || !reply.Records.Covers(offer.Records) {
+		if s.Map().Level() >= vault.ProofLevel {
+			offer.Generation = s.config.Records.Generation()
+		}
 		offer.News = s.config.Records.NewsFor(reply.Records)
 		_, giving = offerMethod.Call(ctx, from, offer)
 	}
@@ -136,12 +139,15 @@ func (s *Service) MergeWithCells(ctx context.Context) {
 
 // serveOffer passes a map from another cell on to this one's leader, who would otherwise find it only at its next poll.
 func (s *Service) serveOffer(ctx context.Context, from *vault.Identity, offer *Offer) (*Noted, error) {
+	if err := checkOffer(s.Map(), offer.Map, from); err != nil {
+		return nil, err
+	}
 	had := s.edition()
 	err := s.takeFrom(from.Node, offer.Map)
 	if isForeign(err) {
 		return nil, err
 	}
-	s.config.Records.Take(offer.News)
+	s.config.Records.Take(offer.Generation, offer.News)
 	err = cmp.Or(err, s.pullRecords(ctx, from.Node, offer.Records))
 	if leader, _ := s.config.Log.Leader(); s.edition() != had && leader != 0 && s.isOutsider(from.Node) {
 		ctx, cancel := context.WithTimeout(ctx, retryInterval)
@@ -249,6 +255,9 @@ func (s *Service) poll(ctx context.Context) error {
 		return errors.Join(err, s.fetch(ctx, peers.Cell(self.SiteID(), 0)))
 	}
 	logged, logErr := s.readLog()
+	if logErr == nil && errors.Is(s.checkSecret(logged), errOtherSecret) {
+		logErr = errOtherSecret // the log cannot tell whose rotation is the true one, and would take the further
+	}
 	if m := s.Map(); logErr == nil && m.Version > max(logged.GetVersion(), 1) { // every config has the first
 		_, logErr = s.servePropose(ctx, nil, &Command{Map: m})
 	}

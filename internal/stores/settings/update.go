@@ -166,6 +166,9 @@ func (s *Service) level(ctx context.Context, sites []vault.Site, request *reques
 	used := false
 	for i, at := range slices.Backward(sites) {
 		reply, err := fetchMethod.Call(ctx, s.config.Peers.Cell(at, 0), &FetchRequest{Logged: true, Request: request})
+		if errors.Is(s.checkSecret(reply.GetMap()), errOtherSecret) {
+			err = errOtherSecret
+		}
 		if err == nil && request.GetTicket() != nil { // its credential is to be judged by both sites' revocations
 			err = s.pullRecords(ctx, vault.NodeID(reply.Node), reply.Records)
 		}
@@ -173,7 +176,7 @@ func (s *Service) level(ctx context.Context, sites []vault.Site, request *reques
 			return nil, nil, err
 		}
 		if replies[i] = reply; reply.Map != nil {
-			newest = merge(reply.Map, newest)
+			newest = meet(reply.Map, newest)
 		}
 		used = used || reply.Used
 	}

@@ -188,17 +188,21 @@ func (h *hospital) opened(secret config.Secret, earlier map[client.BackupID][]*c
 
 // asNode returns how each node answers one who holds a node's config that some secrets have made. The connections stay open.
 func (h *hospital) asNode(secrets *config.Cluster) (ask func() []error) {
+	return h.callAsNode(secrets, "settings.fetch", new(api.Empty))
+}
+
+func (h *hospital) callAsNode(secrets *config.Cluster, method string, request wire.Message) (ask func() []error) {
 	cfg, err := secrets.Node(h.Machines[0].Config.ID, "/data")
 	require.NoError(h.T, err)
 	_, dialling, err := cfg.TLS(func() int64 { return time.Now().Unix() })
 	require.NoError(h.T, err)
 	pool := wire.NewPool(wire.PoolConfig{Network: &h.Network, TLS: dialling, Identify: pki.Identify})
 	h.T.Cleanup(pool.Close)
-	fetch := wire.NewMethod[api.Empty, api.Empty]("settings.fetch", vault.RoleNode, wire.Always)
+	spec := wire.Spec{Name: method, Roles: vault.RoleNode}
 	return func() (answers []error) {
 		for _, m := range h.Machines {
 			if m.Process != nil {
-				_, err := fetch.Call(h.Ctx, pool.At(m.Config.Self().Address, m.Config.ID), new(api.Empty))
+				err := pool.At(m.Config.Self().Address, m.Config.ID).Call(h.Ctx, spec, request, new(api.Empty))
 				answers = append(answers, err)
 			}
 		}
