@@ -1,10 +1,10 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/pace"
@@ -66,6 +66,8 @@ type Rotation struct {
 	Generation int `json:"generation"`
 	// Complete says that the old secret opens no disk, and has left the file. It opens no door either way.
 	Complete bool `json:"complete"`
+	// Resumed says that this call drew no secret, and went on with an earlier call's. A copy of the file that was made since that one has it too.
+	Resumed bool `json:"resumed"`
 }
 
 // PlanRotation says what RotateSecret would do now, and changes nothing.
@@ -102,7 +104,7 @@ func (c *Client) PlanRotation(ctx context.Context, keep []string) (_ *RotationPl
 
 // RotateSecret replaces the master secret of the secrets file at a path while the cluster runs, or resumes that.
 // The file has the new secret before any node hears of it, and loses the old one only when the rotation is complete.
-// Once it has begun the cluster goes on by itself, and after Unknown a repeat finishes the file.
+// A refusal leaves the file as it was. Once it has begun the cluster goes on by itself, and after Unknown a repeat finishes the file.
 func (c *Client) RotateSecret(ctx context.Context, secretsPath string, options RotateOptions) (_ *Rotation, failure error) {
 	defer giveKind(&failure)
 	secrets, err := config.LoadCluster(secretsPath)
@@ -112,7 +114,7 @@ func (c *Client) RotateSecret(ctx context.Context, secretsPath string, options R
 	if secretsPath, err = filepath.EvalSymlinks(secretsPath); err != nil {
 		return nil, err
 	}
-	r := &rotator{c, secrets, secretsPath, options}
+	r := &rotator{Client: c, secrets: secrets, path: secretsPath, RotateOptions: options}
 	if err := r.begin(ctx); err != nil {
 		return nil, err
 	}
@@ -123,13 +125,14 @@ func (c *Client) RotateSecret(ctx context.Context, secretsPath string, options R
 	if err != nil {
 		return nil, err
 	}
-	return &Rotation{Generation: int(g.Number), Complete: g.Complete}, nil
+	return &Rotation{Generation: int(g.Number), Complete: g.Complete, Resumed: r.resumed}, nil
 }
 
 type rotator struct {
 	*Client
 	secrets *config.Cluster
 	path    string
+	resumed bool
 	RotateOptions
 }
 
@@ -137,10 +140,6 @@ func (r *rotator) say(text string) {
 	if r.Progress != nil {
 		r.Progress(text)
 	}
-}
-
-func (r *rotator) isOurs(g *site.Generation) bool {
-	return r.secrets.Next != nil && bytes.Equal(g.GetRoot(), r.secrets.Next.RootKey.Root())
 }
 
 func (r *rotator) begin(ctx context.Context) error {
@@ -154,26 +153,53 @@ func (r *rotator) begin(ctx context.Context) error {
 			err = r.secrets.Adopt(m, node)
 		}
 	}
-	if err != nil || r.isOurs(m.Generation()) {
+	if r.resumed = r.secrets.IsNext(m.Generation()); err != nil || r.resumed {
 		return err
 	}
 	plan, err := r.PlanRotation(ctx, r.Keep)
 	if err == nil && r.Planned != nil {
 		err = r.Planned(plan)
 	}
-	if err == nil {
+	// The file has seen its next secret in force, so both sites have gone back since. Their newer disks would need it.
+	if r.resumed = r.secrets.IsNext(r.secrets.Map.Generation()); err == nil && !r.resumed {
 		err = r.secrets.DrawNext()
 	}
 	if err != nil {
 		return err
 	}
-	if err := r.secrets.Save(r.path); err != nil { // also on a repeat, since the first may not have reached the disk
+	return r.request(ctx)
+}
+
+// request asks for the file's next secret. That leaves the file again once it is certain that the cluster will never take it (R18).
+func (r *rotator) request(ctx context.Context) error {
+	before, err := config.LoadCluster(r.path)
+	if err == nil {
+		err = r.secrets.Save(r.path)
+	}
+	if err != nil {
 		return fmt.Errorf("nothing has changed, since the new secret cannot be kept: %w", err)
 	}
 	next, former := r.secrets.Newest()
 	request := &api.RotateRequest{Secret: next.MasterSecret[:], Root: next.RootKey.Root(), Former: next.MasterSecret.SealFormer(former), Keep: r.Keep}
 	_, err = judged(ctx, r.anywhere(0), mapJudge, api.RotateSecret, request, &request.Ticket)
+	if err == nil || KindOf(err) == Unknown {
+		return err
+	}
+	_ = before.Save(r.path) // the next call abandons a secret that has stayed
+	if before.Next != nil && r.hasTaken(ctx, before) {
+		r.secrets, r.resumed = before, true
+		return nil
+	}
+	if KindOf(err) == Denied && strings.Contains(err.Error(), api.Fingerprint(request.Root)) {
+		return fmt.Errorf("%w. Upgrade the nodes first: those of 0.8.0 have an officer approve one secret, and each try draws another", err)
+	}
 	return err
+}
+
+// hasTaken reports whether an earlier call's request has acted by now.
+func (r *rotator) hasTaken(ctx context.Context, secrets *config.Cluster) bool {
+	m, err := r.Shape(ctx)
+	return err == nil && secrets.CheckCurrent(m) == nil && secrets.IsNext(m.Generation())
 }
 
 func (r *rotator) finish(ctx context.Context) (*site.Generation, error) {
@@ -214,7 +240,7 @@ func (r *rotator) await(ctx context.Context, enforce bool, patience time.Duratio
 		if err == nil {
 			r.cluster.Learn(progress.Map)
 			g := progress.Map.Generation()
-			if r.isOurs(g) && reached(g) {
+			if r.secrets.IsNext(g) && reached(g) {
 				return g, nil
 			}
 			state := describeProgress(progress)

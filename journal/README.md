@@ -168,6 +168,7 @@ the design moves on, so it may describe code that has gone. The last column says
 | [A second person](approvals.md) | An approval is a keyed record, used before the act that it allows. | |
 | [Noticing ransomware](ransomware.md) | The gateway counts what a backup replaces, and compares that with its habit. | Its one habit for all jobs, by [lines](lines.md) |
 | [Changing the master secret](master-secret.md) | The authorities stay, and a certificate needs the new secret's proof or a listed key. Keys get fresh shards. | |
+| [What is done under a replaced secret](void-under-a-replaced-secret.md) | A copy of the map or the records that has never heard of the secret in force is void. | |
 | [Resumed sessions](resumption.md) | Ticket keys are random, one site's own, and only in memory. | |
 | [Monitoring](monitoring.md) | The report is made from listings, so a commit pays nothing for it. | Its verdicts, by [judging the night](judging-the-night.md) |
 | [The package](package.md) | What installing it and running its units found. | |

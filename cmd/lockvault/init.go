@@ -95,6 +95,9 @@ func (a *app) writeConfigs(plan *install.Plan, out, secretsPath, tiebreakerDir s
 	if err != nil {
 		return nil, err
 	}
+	if secretsPath == "" {
+		cluster.NoteFounder(id)
+	}
 	in := func(name string) string { return human.Line(filepath.Join(out, name)) }
 	return func(w io.Writer) {
 		human.Printf(w, initAdvice, in(install.SecretsFile), in(install.AdminFile), id.Serial, in(install.HostsDir))

@@ -397,7 +397,7 @@ func (n *node) openEnrolment() error {
 		Records: n.records, Revocations: n.revocations(), Spread: n.settings.Spread, Life: n.cell.Life, Tick: n.twin.Tick,
 		Guard: n.guard, HasBackups: n.twin.HasBackups, TwinAway: n.twin.TwinAway, Mark: n.twin.MarkProtections,
 		ParkedBy: parking.Finder{Peers: n.gated}.ParkedBy, AdmitAgain: n.twin.AdmitAgain,
-		RevokeS3Keys: buckets.Issuers{Log: n.cell, Keyring: n.ring}.RevokeKeys,
+		RevokeS3Keys: buckets.Issuers{Log: n.cell, Keyring: n.ring}.RevokeKeys, Founder: n.config.Founder,
 	})
 	if err == nil {
 		n.server.Screen(n.enrol.Admit)

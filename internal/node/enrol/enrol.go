@@ -55,6 +55,8 @@ type Config struct {
 	Issuer      *pki.Authority
 	DedupSecret [32]byte
 	Keyring     keyring.Source
+	// Founder is the keyring.Holder of the first administrator's credential. A cluster from before level 5 has none.
+	Founder []byte
 	// Fresh returns once this node's map has every change that was spread before the call.
 	Fresh func(context.Context) error
 	// Records keeps the revocations, and Revocations reads this node's copy.

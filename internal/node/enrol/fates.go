@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -23,11 +24,12 @@ const maxFates = 20_000
 type Census struct {
 	all     map[string]*api.Credential // by serial
 	working []*api.Credential
+	founder []byte // as in Config
 }
 
 // TakeCensus needs both sites.
 func (s *Service) TakeCensus(ctx context.Context, ring *keyring.Ring) (*Census, error) {
-	c := &Census{all: map[string]*api.Credential{}}
+	c := &Census{all: map[string]*api.Credential{}, founder: s.config.Founder}
 	for _, at := range bothSites {
 		found, err := s.matching(ctx, []vault.Site{at}, "")
 		if err != nil {
@@ -68,13 +70,7 @@ func (c *Census) add(r *api.Credential) {
 // credentials if that is still the first secret, and the credentials from the secrets file that have one of some names.
 func (c *Census) Trust(g *site.Generation, caller *vault.Identity, names []string) error {
 	g.Spared, g.Trusted = append(g.Spared, caller.Serial), append(g.Trusted, originOf(c.all[caller.Serial], caller.Serial))
-	var founder *api.Credential
-	for _, r := range c.all {
-		early := r.Created == 0 && len(r.Holders) == 0 // up to 0.5.0 nobody noted when it was met
-		if (r.Met != 0 || early) && isFounderLike(r) && (founder == nil || r.Met < founder.Met) {
-			founder = r
-		}
-	}
+	founder := founderAmong(slices.Collect(maps.Values(c.all)), c.founder)
 	if founder != nil && g.InForce == 0 {
 		g.Trusted = append(g.Trusted, founder.Serial)
 	}

@@ -92,11 +92,6 @@ func (s *Service) fromSecrets(id *vault.Identity) bool {
 	return id.Expires != 0 && id.Has(vault.AnyUser) && (id.Made == 0 || id.Made == s.config.Revocations.leastMade(id.Name))
 }
 
-// isFounderLike reports whether a credential from the secrets file is like the one that "init" makes.
-func isFounderLike(r *api.Credential) bool {
-	return r.Name == "admin" && vault.Roles(r.Roles) == vault.RoleAdmin
-}
-
 // Report names the credentials from the secrets file that the cluster has lately met, but for its first administrator's.
 func (s *Service) Report(report *api.NodeReport) {
 	if report.Cell == nil || s.config.Peers.Self().CellID() != registryCell {
@@ -106,9 +101,9 @@ func (s *Service) Report(report *api.NodeReport) {
 	defer release()
 	met := slices.DeleteFunc(watchedIn(state), func(r *api.Credential) bool { return r.Met == 0 })
 	slices.SortFunc(met, func(a, b *api.Credential) int { return cmp.Compare(a.Met, b.Met) })
-	founder := slices.IndexFunc(met, isFounderLike)
-	for i, record := range slices.Backward(met) {
-		if i != founder && record.Met > s.config.Trail.OwnDate()-alertFor.Milliseconds() && len(report.Cell.FromSecrets) < maxAlerts {
+	founder := founderAmong(met, s.config.Founder)
+	for _, record := range slices.Backward(met) {
+		if record != founder && record.Met > s.config.Trail.OwnDate()-alertFor.Milliseconds() && len(report.Cell.FromSecrets) < maxAlerts {
 			report.Cell.FromSecrets = append(report.Cell.FromSecrets, record.Name)
 		}
 	}

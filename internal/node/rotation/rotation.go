@@ -167,9 +167,10 @@ func (s *service) rotate(ctx context.Context, from *vault.Identity, asked *api.R
 	if err = s.checkFollows(s.Keyring().Generation, last, next, former); err == nil {
 		next.Nodes, err = s.admitAll(ctx, asked.Secret)
 	}
-	text := describe(asked)
+	// An officer approves the act, and not one secret, since each try brings a fresh one.
+	act, text := describe("", asked), describe(" to "+api.Fingerprint(asked.Root), asked)
 	if err == nil {
-		err = s.Guard.Check(ctx, &api.GuardedAct{By: api.CallerOf(from), FromOfficers: 1, Ticket: request.Ticket, Digest: request.Digest, Text: text})
+		err = s.Guard.Check(ctx, &api.GuardedAct{By: api.CallerOf(from), FromOfficers: 1, Ticket: request.Ticket, Digest: request.Digest, Text: act})
 	}
 	if err == nil {
 		err = s.Credentials.RecordKey(ctx, from)
@@ -193,8 +194,8 @@ func (s *service) rotate(ctx context.Context, from *vault.Identity, asked *api.R
 	return new(api.Empty), err
 }
 
-func describe(asked *api.RotateRequest) string {
-	text := "change the master secret to " + api.Fingerprint(asked.Root) + ", which ends all S3 keys, tokens and credentials from the secrets file"
+func describe(to string, asked *api.RotateRequest) string {
+	text := "change the master secret" + to + ", which ends all S3 keys, tokens and credentials from the secrets file"
 	if len(asked.Keep) > 0 {
 		text += fmt.Sprintf(" but %q", asked.Keep)
 	}

@@ -28,9 +28,13 @@ type Cluster struct {
 	Generation
 	// Next is set from before a rotation begins until it is complete.
 	Next *Generation `json:"next,omitempty"`
+	// Abandoned are those that were Next when a request's outcome was unknown. No later request asks for one.
+	Abandoned []Generation `json:"abandoned,omitempty"`
 	// Former is what is kept of the earlier generations, the first one first.
 	Former []Former  `json:"former,omitempty"`
 	Map    *site.Map `json:"map"`
+	// Founder is the keyring.Holder of the first administrator's credential, if "init" made that at level 5.
+	Founder []byte `json:"founder,omitempty"`
 	// Installed has, by node name, what the map does not say. An older file may lack it.
 	Installed map[string]Installation `json:"installed,omitempty"`
 }
@@ -49,6 +53,13 @@ func (c *Cluster) Note(node string, as Installation) {
 		c.Installed = map[string]Installation{}
 	}
 	c.Installed[node] = as
+}
+
+// NoteFounder must come before any node's config is made. Earlier releases refuse a file that names one.
+func (c *Cluster) NoteFounder(id *vault.Identity) {
+	if holder := keyring.HolderOf(id); c.Map.Level() >= vault.ProofLevel {
+		c.Founder = holder[:]
+	}
 }
 
 // NewCluster draws the secrets of a cluster with the given shape. It takes over
@@ -108,7 +119,7 @@ func (c *Cluster) Node(id vault.NodeID, dataDir string) (*Node, error) {
 	master, former := c.Newest()
 	return &Node{
 		ID: id, DataDir: dataDir, Trust: c.Trust, Credential: credential, Map: c.Map,
-		MasterSecret: master.MasterSecret, Former: former, DedupSecret: c.lasting().Dedup,
+		MasterSecret: master.MasterSecret, Former: former, DedupSecret: c.lasting().Dedup, Founder: c.Founder,
 	}, nil
 }
 

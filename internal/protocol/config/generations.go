@@ -28,21 +28,38 @@ type Former struct {
 
 func newGeneration() Generation { return Generation{RootKey: NewSecret(), MasterSecret: NewSecret()} }
 
-// DrawNext adds the next generation, unless the file has one. Save the file before any node hears of it.
+// DrawNext draws the next generation afresh, since one that has lain in the file may have been copied with it.
+// That one is kept aside: its request may yet act (R18). Save the file before any node hears of the new one.
 func (c *Cluster) DrawNext() error {
 	if len(c.Former) >= keyring.MaxGeneration {
 		return vault.Errorf(vault.Invalid, "the master secret has been changed %d times, which is the limit", len(c.Former))
 	}
-	if c.Next == nil {
-		c.Next = new(newGeneration())
+	if c.Next != nil {
+		c.Abandoned = append(c.Abandoned, *c.Next)
 	}
+	c.Next = new(newGeneration())
 	return nil
+}
+
+// IsNext reports whether a map's generation, which may be nil, is the file's next.
+func (c *Cluster) IsNext(g *site.Generation) bool { return c.Next != nil && c.Next.is(g) }
+
+func (g Generation) is(listed *site.Generation) bool {
+	return bytes.Equal(g.RootKey.Root(), listed.GetRoot())
+}
+
+// recall makes an abandoned generation the next again, if the cluster has taken it after all.
+func (c *Cluster) recall(g *site.Generation) {
+	at := slices.IndexFunc(c.Abandoned, func(one Generation) bool { return one.is(g) })
+	if at >= 0 && c.Next != nil {
+		c.Abandoned[at], *c.Next = *c.Next, c.Abandoned[at]
+	}
 }
 
 // DropOld makes the next generation the only one. The rotation must be complete.
 func (c *Cluster) DropOld() {
 	c.Former = append(c.Former, Former{c.RootKey, c.MasterSecret.Keys()})
-	c.Generation, c.Next = *c.Next, nil
+	c.Generation, c.Next, c.Abandoned = *c.Next, nil, nil
 }
 
 // Newest returns the file's last generation, and the sub-keys of all before it.
@@ -57,10 +74,12 @@ func (c *Cluster) Newest() (newest Generation, former []keyring.Keys) {
 }
 
 // CheckCurrent refuses a file that is of another cluster than a map, or lacks its master secret.
+// If the map has one that the file had abandoned, the file goes on with that.
 func (c *Cluster) CheckCurrent(m *site.Map) error {
 	if !bytes.Equal(c.Map.ClusterId, m.ClusterId) {
 		return vault.Errorf(vault.Invalid, "the secrets and the config are of different clusters")
 	}
+	c.recall(m.Generation())
 	g, roots := m.Generation(), c.roots()
 	if n := int(g.GetNumber()); n > 0 && (n >= len(roots) || !bytes.Equal(roots[n].Root(), g.Root)) {
 		return vault.Errorf(vault.Invalid, "these secrets are out of date: use the copy that the last lockvault secret rotate wrote, or if that is lost see its --from-node")

@@ -40,6 +40,8 @@ type Node struct {
 	// Former has the sub-keys of the master secrets before that one. The map brings later ones.
 	Former      []keyring.Keys `json:"former,omitempty"`
 	DedupSecret Secret         `json:"dedup_secret"`
+	// Founder is as in Cluster.
+	Founder []byte `json:"founder,omitempty"`
 	// Map is the first map. The node keeps newer ones in DataDir.
 	Map *site.Map `json:"map"`
 
