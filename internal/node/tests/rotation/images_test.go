@@ -192,3 +192,27 @@ func TestAR4_WhatOneSiteTookAloneDuringARotationSurvives(t *testing.T) {
 		}
 	})
 }
+
+func TestAR11_TheClusterConfirmsOnlyItsOwnReceipts(t *testing.T) {
+	inHospital(t, 1, func(t *testing.T, h *hospital) {
+		early, live, both := h.Save("east", "early"), h.Save("east", "live"), h.Save("west", "both")
+		erase := func(id client.BackupID) *client.Receipt {
+			r, err := h.Client("").Erase(h.Ctx, id)
+			require.NoError(t, err)
+			return r
+		}
+		old := erase(early)
+		var forged, another *client.Receipt
+		h.inACopy(func(*config.Cluster) { forged, another = erase(live), erase(both) })
+		require.NoError(t, errOf(forged.Verify(h.Secrets.Trust)), "its signatures are as good as any")
+
+		auditor := h.Client("")
+		_, err := auditor.ConfirmReceipt(h.Ctx, forged)
+		require.ErrorIs(t, err, client.Failed)
+		for r, want := range map[*client.Receipt]bool{old: true, erase(both): true, another: false} {
+			confirmed, err := auditor.ConfirmReceipt(h.Ctx, r)
+			require.NoError(t, err)
+			require.Equal(t, want, confirmed)
+		}
+	})
+}

@@ -1,0 +1,25 @@
+# AR11: A replaced secret signed a receipt for a backup that restores
+
+Fixed for receipts, in the client. Archives' seals are as before.
+
+**Found by** a tester (a model), on real programs. It had been listed as a limit.
+
+**How it showed.** After a rotation, a copy of the cluster from before it erased a backup. `verify-receipt` called that receipt valid under the true cluster's config, while the backup restored there.
+
+**Cause.** The authorities outlast a rotation, so that old receipts stay valid. The copy's nodes even sign with the same keys as the true ones, and a receipt's date is only its signers' word. Nothing in the file can tell the two apart.
+
+**Fix.** With a config that knows of a rotation, `verify-receipt` asks the cluster about each receipt, those of an export too.
+
+| The cluster | The command |
+| --- | --- |
+| Has a receipt with the same requester and time | Says that it is confirmed |
+| Still lists the backup | Exits 1 |
+| Has neither, does not answer, or may not be asked by this credential | Exits 0, and marks it as unconfirmed |
+
+With `--ca` it calls no node, and says so. `--json` has `confirmed`.
+
+**Not fixed.** An archive's seal is checked without a cluster, against the authorities that it names, and is not marked. What an export says of its case, beyond its receipts, is not confirmed. A config that has not reached the cluster since the rotation asks nobody.
+
+**Test.** `TestAR11_TheClusterConfirmsOnlyItsOwnReceipts`.
+
+**Cost.** After a rotation, a call for each receipt, and one wait if the cluster does not answer.
