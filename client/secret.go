@@ -50,6 +50,7 @@ type RotateOptions struct {
 	// The caller's credential always does, and so does what it and the first administrator have issued.
 	Keep []string
 	// FromNode is the path of a running node's config. If the secrets are out of date, the present master secret is taken with its help.
+	// It stays in the file even if the rotation is refused.
 	FromNode string
 	// Planned, if set, is called before anything changes, and may stop the rotation. A rotation that has begun has no plan.
 	Planned func(*RotationPlan) error
@@ -148,10 +149,7 @@ func (r *rotator) begin(ctx context.Context) error {
 		return err
 	}
 	if err = r.secrets.CheckCurrent(m); err != nil && r.FromNode != "" {
-		var node *config.Node
-		if node, err = config.LoadNode(r.FromNode); err == nil {
-			err = r.secrets.Adopt(m, node)
-		}
+		err = r.adopt(m)
 	}
 	if r.resumed = r.secrets.IsNext(m.Generation()); err != nil || r.resumed {
 		return err
@@ -168,6 +166,21 @@ func (r *rotator) begin(ctx context.Context) error {
 		return err
 	}
 	return r.request(ctx)
+}
+
+// adopt saves the file at once. If machines are lost the rotation is refused, and the file is then what replaces them.
+func (r *rotator) adopt(m *site.Map) error {
+	node, err := config.LoadNode(r.FromNode)
+	if err == nil {
+		err = r.secrets.Adopt(m, node)
+	}
+	if err == nil {
+		err = r.secrets.Save(r.path)
+	}
+	if err == nil {
+		r.say("the file has the present master secret again, so keep it safe: it can add nodes, and replace any that are lost")
+	}
+	return err
 }
 
 // request asks for the file's next secret. That leaves the file again once it is certain that the cluster will never take it (R18).
@@ -222,11 +235,8 @@ func (r *rotator) finish(ctx context.Context) (*site.Generation, error) {
 	return g, r.note(g)
 }
 
-// note saves the secrets with a generation, so that the configs which are made from them trust only its nodes.
 func (r *rotator) note(g *site.Generation) error {
-	r.secrets.Map.Credentials = &site.Credentials{
-		Date: r.secrets.Map.GetCredentials().GetDate(), Revoked: r.secrets.Map.GetCredentials().GetRevoked(), Generation: g,
-	}
+	r.secrets.NoteGeneration(g)
 	return r.secrets.Save(r.path)
 }
 

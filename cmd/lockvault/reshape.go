@@ -174,6 +174,7 @@ func (r *reshaper) addNodes(ctx context.Context, m *site.Map, want *intention) (
 		dealt[n.Site]++
 	}
 	want.change.Add = nodes
+	want.change.Admissions, want.change.Proof = r.secrets.Admit(m.Generation(), nodes)
 	return nil
 }
 

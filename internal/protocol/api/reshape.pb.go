@@ -40,8 +40,12 @@ type ReshapeRequest struct {
 	// From level 4, a replacement of cell 0 needs one of these two. The second is audited, and leaves the cluster without a tiebreaker.
 	Claim             *TurnClaim `protobuf:"bytes,1500,opt,name=claim,proto3" json:"claim,omitempty"`
 	WithoutTiebreaker bool       `protobuf:"varint,1501,opt,name=without_tiebreaker,json=withoutTiebreaker,proto3" json:"without_tiebreaker,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The new nodes' keys, in the order of add, if the secrets lack the root key to sign them. Nodes of 0.8.0 refuse this.
+	Admissions []*site.Admission `protobuf:"bytes,10400,rep,name=admissions,proto3" json:"admissions,omitempty"`
+	// With those: what keyring.Keys.Vouch makes of them under the newest master secret.
+	Proof         []byte `protobuf:"bytes,10401,opt,name=proof,proto3" json:"proof,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReshapeRequest) Reset() {
@@ -128,6 +132,20 @@ func (x *ReshapeRequest) GetWithoutTiebreaker() bool {
 		return x.WithoutTiebreaker
 	}
 	return false
+}
+
+func (x *ReshapeRequest) GetAdmissions() []*site.Admission {
+	if x != nil {
+		return x.Admissions
+	}
+	return nil
+}
+
+func (x *ReshapeRequest) GetProof() []byte {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
 }
 
 // TurnClaim says that the tiebreaker has given a turn to the surviving site.
@@ -249,7 +267,7 @@ var File_internal_protocol_api_reshape_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_reshape_proto_rawDesc = "" +
 	"\n" +
-	"#internal/protocol/api/reshape.proto\x12\rlockvault.api\x1a internal/protocol/site/map.proto\x1a\"internal/protocol/api/ticket.proto\"\xb3\x02\n" +
+	"#internal/protocol/api/reshape.proto\x12\rlockvault.api\x1a internal/protocol/site/map.proto\x1a\"internal/protocol/api/ticket.proto\"\x86\x03\n" +
 	"\x0eReshapeRequest\x12&\n" +
 	"\x03add\x18\x01 \x03(\v2\x14.lockvault.site.NodeR\x03add\x12\x14\n" +
 	"\x05drain\x18\x02 \x03(\rR\x05drain\x12\x12\n" +
@@ -260,7 +278,11 @@ const file_internal_protocol_api_reshape_proto_rawDesc = "" +
 	"\vaccept_loss\x18x \x01(\bR\n" +
 	"acceptLoss\x12/\n" +
 	"\x05claim\x18\xdc\v \x01(\v2\x18.lockvault.api.TurnClaimR\x05claim\x12.\n" +
-	"\x12without_tiebreaker\x18\xdd\v \x01(\bR\x11withoutTiebreaker\"3\n" +
+	"\x12without_tiebreaker\x18\xdd\v \x01(\bR\x11withoutTiebreaker\x12:\n" +
+	"\n" +
+	"admissions\x18\xa0Q \x03(\v2\x19.lockvault.site.AdmissionR\n" +
+	"admissions\x12\x15\n" +
+	"\x05proof\x18\xa1Q \x01(\fR\x05proof\"3\n" +
 	"\tTurnClaim\x12\x12\n" +
 	"\x04turn\x18\x01 \x01(\tR\x04turn\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\"\x96\x01\n" +
@@ -290,19 +312,21 @@ var file_internal_protocol_api_reshape_proto_goTypes = []any{
 	(*SetTiebreakerRequest)(nil), // 2: lockvault.api.SetTiebreakerRequest
 	(*site.Node)(nil),            // 3: lockvault.site.Node
 	(*Ticket)(nil),               // 4: lockvault.api.Ticket
-	(*site.Tiebreaker)(nil),      // 5: lockvault.site.Tiebreaker
+	(*site.Admission)(nil),       // 5: lockvault.site.Admission
+	(*site.Tiebreaker)(nil),      // 6: lockvault.site.Tiebreaker
 }
 var file_internal_protocol_api_reshape_proto_depIdxs = []int32{
 	3, // 0: lockvault.api.ReshapeRequest.add:type_name -> lockvault.site.Node
 	4, // 1: lockvault.api.ReshapeRequest.ticket:type_name -> lockvault.api.Ticket
 	1, // 2: lockvault.api.ReshapeRequest.claim:type_name -> lockvault.api.TurnClaim
-	5, // 3: lockvault.api.SetTiebreakerRequest.tiebreaker:type_name -> lockvault.site.Tiebreaker
-	4, // 4: lockvault.api.SetTiebreakerRequest.ticket:type_name -> lockvault.api.Ticket
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	5, // 3: lockvault.api.ReshapeRequest.admissions:type_name -> lockvault.site.Admission
+	6, // 4: lockvault.api.SetTiebreakerRequest.tiebreaker:type_name -> lockvault.site.Tiebreaker
+	4, // 5: lockvault.api.SetTiebreakerRequest.ticket:type_name -> lockvault.api.Ticket
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_api_reshape_proto_init() }

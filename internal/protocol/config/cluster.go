@@ -1,6 +1,7 @@
 package config
 
 import (
+	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
 	"time"
@@ -37,6 +38,8 @@ type Cluster struct {
 	Founder []byte `json:"founder,omitempty"`
 	// Installed has, by node name, what the map does not say. An older file may lack it.
 	Installed map[string]Installation `json:"installed,omitempty"`
+
+	admitted map[vault.NodeID]ed25519.PrivateKey // by Admit
 }
 
 // Installation is what a node's config says of its host.
@@ -110,15 +113,19 @@ func (c *Cluster) Node(id vault.NodeID, dataDir string) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	credential, err := root.Issue(vault.Identity{
+	key, err := c.nodeKey(id)
+	if err != nil {
+		return nil, err
+	}
+	certificate, err := root.Certify(vault.Identity{
 		Name: self.Name, Roles: vault.RoleNode, Node: id, Site: self.SiteID(), Incarnation: c.Map.Sites[self.Site].Incarnation,
-	})
+	}, pki.PublicKey(key))
 	if err != nil {
 		return nil, err
 	}
 	master, former := c.Newest()
 	return &Node{
-		ID: id, DataDir: dataDir, Trust: c.Trust, Credential: credential, Map: c.Map,
+		ID: id, DataDir: dataDir, Trust: c.Trust, Credential: &pki.Credential{Certificate: certificate, Key: key}, Map: c.Map,
 		MasterSecret: master.MasterSecret, Former: former, DedupSecret: c.lasting().Dedup, Founder: c.Founder,
 	}, nil
 }

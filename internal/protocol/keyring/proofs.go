@@ -46,6 +46,7 @@ const (
 	forProof = iota
 	forMark
 	forTicketKey
+	forAdmissions
 )
 
 func (k *Keys) mac(purpose byte, text []byte) []byte {
@@ -61,6 +62,18 @@ func (k *Keys) Mark(h Holder) uint64 { return binary.BigEndian.Uint64(k.mac(forM
 // TicketKeyID returns the ID of a key for session tickets. A key that has any other was not made under these keys.
 func (k *Keys) TicketKeyID(secret []byte) uint64 {
 	return binary.BigEndian.Uint64(k.mac(forTicketKey, secret))
+}
+
+// Vouch returns the proof that some nodes' admissions come from a holder of these keys.
+func (k *Keys) Vouch(admissions []*site.Admission) []byte {
+	var text []byte
+	for _, a := range admissions {
+		text = binary.BigEndian.AppendUint32(text, a.GetNode())
+		for _, field := range [][]byte{a.GetKey(), a.GetEnvelope()} {
+			text = append(binary.AppendUvarint(text, uint64(len(field))), field...)
+		}
+	}
+	return k.mac(forAdmissions, text)
 }
 
 func (k *Keys) proof(id *vault.Identity) []byte {

@@ -34,7 +34,22 @@ func (g *Generation) Further(other *Generation) *Generation {
 	}
 	order := cmp.Or(cmp.Compare(g.InForce, other.InForce), cmp.Compare(g.Number, other.Number), bytes.Compare(g.Root, other.Root), bytes.Compare(g.Former, other.Former))
 	if order < 0 || order == 0 && other.Complete {
-		return other
+		g, other = other, g
 	}
+	if bytes.Equal(g.Former, other.Former) { // one rotation, after which either may have admitted new nodes
+		return g.Admitting(other.Nodes)
+	}
+	return g
+}
+
+// Admitting returns the generation with those of some nodes that it has no entry for. It leaves g as it is.
+func (g *Generation) Admitting(nodes []*Admission) *Generation {
+	added := slices.DeleteFunc(slices.Clone(nodes), func(a *Admission) bool { return g.Admission(vault.NodeID(a.GetNode())) != nil })
+	if len(added) == 0 {
+		return g
+	}
+	g = g.CloneVT()
+	g.Nodes = append(g.Nodes, added...)
+	slices.SortFunc(g.Nodes, func(a, b *Admission) int { return cmp.Compare(a.GetNode(), b.GetNode()) })
 	return g
 }

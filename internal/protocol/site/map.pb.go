@@ -887,7 +887,7 @@ type Generation struct {
 	Root []byte `protobuf:"bytes,4,opt,name=root,proto3" json:"root,omitempty"`
 	// The sub-keys of all earlier secrets, sealed under this one.
 	Former []byte `protobuf:"bytes,5,opt,name=former,proto3" json:"former,omitempty"`
-	// The nodes that the cluster had, in order of ID.
+	// The nodes that the cluster had, and those that were added without the root key, in order of ID.
 	Nodes []*Admission `protobuf:"bytes,6,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// The cluster's date when in_force was raised.
 	Date int64 `protobuf:"varint,7,opt,name=date,proto3" json:"date,omitempty"`
