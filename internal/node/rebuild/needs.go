@@ -205,7 +205,7 @@ func (s *Service) reportAlone(report *api.NodeReport) {
 	case found == nil:
 		report.Cell.Unchecked = true
 	case found.lack != nil:
-		report.Cell.WorstMissingShards = vault.PackShards
+		report.Cell.NoteMissing(vault.PackShards)
 		report.Problems = append(report.Problems, fmt.Sprintf("Its cell is on older disks than the backups: %v, which only its twin may have.", found.lack))
 	}
 }

@@ -224,7 +224,7 @@ func (s *Service) Report(report *api.NodeReport) {
 		report.Problems = append(report.Problems, *problem)
 	}
 	if report.Cell != nil && !view(s, s.complete) && !s.spare.Load() && !s.foundAlone.Load().spare() {
-		report.Cell.WorstMissingShards = vault.PackShards
+		report.Cell.NoteMissing(vault.PackShards)
 	} else if report.Cell != nil && s.needsCheckAlone(stage) {
 		s.reportAlone(report)
 	}

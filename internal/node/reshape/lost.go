@@ -165,11 +165,11 @@ func (s *Service) remembered(ctx context.Context, cell vault.CellID, request []b
 }
 
 // readsEverything demands a leader's word, given when its nodes knew what they lack. Its errors are transient, since a count
-// of what is missing can be from before nodes came back.
+// of what is missing can be from before nodes came back. What both sites had lost before, a replacement cannot lose.
 func readsEverything(status *api.CellStatus) error {
 	doubt := vault.Errorf(vault.Unavailable, "it has no leader")
 	for _, node := range status.Nodes {
-		if cell := node.Report.GetCell(); cell.GetWorstMissingShards() > vault.CellFailures {
+		if cell := node.Report.GetCell(); cell.MissingBesidesLosses() > vault.CellFailures {
 			return vault.Errorf(vault.Unavailable, "it can read too few shards of some packs or keys")
 		} else if cell != nil {
 			doubt = nil

@@ -343,7 +343,9 @@ type CellReport struct {
 	HeldBack uint64 `protobuf:"varint,230,opt,name=held_back,json=heldBack,proto3" json:"held_back,omitempty"`
 	// The most shards that any pack or secret lacks.
 	WorstMissingShards uint32 `protobuf:"varint,9,opt,name=worst_missing_shards,json=worstMissingShards,proto3" json:"worst_missing_shards,omitempty"`
-	LiveVoters         uint32 `protobuf:"varint,10,opt,name=live_voters,json=liveVoters,proto3" json:"live_voters,omitempty"`
+	// The same, without the chunks and keys that are logged as lost at both sites. Nodes of 0.8.0 leave it out.
+	WorstBesidesLosses *uint32 `protobuf:"varint,10400,opt,name=worst_besides_losses,json=worstBesidesLosses,proto3,oneof" json:"worst_besides_losses,omitempty"`
+	LiveVoters         uint32  `protobuf:"varint,10,opt,name=live_voters,json=liveVoters,proto3" json:"live_voters,omitempty"`
 	// The last cleanup cycle applied, and how long ago in nanoseconds.
 	Cycle    uint64 `protobuf:"varint,11,opt,name=cycle,proto3" json:"cycle,omitempty"`
 	CycleAge int64  `protobuf:"varint,12,opt,name=cycle_age,json=cycleAge,proto3" json:"cycle_age,omitempty"`
@@ -485,6 +487,13 @@ func (x *CellReport) GetHeldBack() uint64 {
 func (x *CellReport) GetWorstMissingShards() uint32 {
 	if x != nil {
 		return x.WorstMissingShards
+	}
+	return 0
+}
+
+func (x *CellReport) GetWorstBesidesLosses() uint32 {
+	if x != nil && x.WorstBesidesLosses != nil {
+		return *x.WorstBesidesLosses
 	}
 	return 0
 }
@@ -655,7 +664,7 @@ const file_internal_protocol_api_status_proto_rawDesc = "" +
 	"\n" +
 	"took_alone\x18\x98\a \x01(\bR\ttookAlone\x12\x15\n" +
 	"\x05rival\x18\x99\a \x01(\bR\x05rival\x12\x15\n" +
-	"\x05doubt\x18\x90N \x01(\x04R\x05doubt\"\xfb\a\n" +
+	"\x05doubt\x18\x90N \x01(\x04R\x05doubt\"\xcc\b\n" +
 	"\n" +
 	"CellReport\x12\x18\n" +
 	"\abackups\x18\x01 \x01(\x04R\abackups\x12!\n" +
@@ -672,7 +681,8 @@ const file_internal_protocol_api_status_proto_rawDesc = "" +
 	"lost_packs\x18\b \x01(\x04R\tlostPacks\x12\x1c\n" +
 	"\tlost_keys\x18\x8c\x01 \x01(\x04R\blostKeys\x12\x1c\n" +
 	"\theld_back\x18\xe6\x01 \x01(\x04R\bheldBack\x120\n" +
-	"\x14worst_missing_shards\x18\t \x01(\rR\x12worstMissingShards\x12\x1f\n" +
+	"\x14worst_missing_shards\x18\t \x01(\rR\x12worstMissingShards\x126\n" +
+	"\x14worst_besides_losses\x18\xa0Q \x01(\rH\x00R\x12worstBesidesLosses\x88\x01\x01\x12\x1f\n" +
 	"\vlive_voters\x18\n" +
 	" \x01(\rR\n" +
 	"liveVoters\x12\x14\n" +
@@ -692,7 +702,8 @@ const file_internal_protocol_api_status_proto_rawDesc = "" +
 	"\n" +
 	"lone_holds\x18\xcf\x03 \x01(\x04R\tloneHolds\x12\"\n" +
 	"\ffrom_secrets\x18\xbc\x05 \x03(\tR\vfromSecrets\x12\"\n" +
-	"\fmarks_needed\x18\xac\a \x01(\rR\vmarksNeededB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
+	"\fmarks_needed\x18\xac\a \x01(\rR\vmarksNeededB\x17\n" +
+	"\x15_worst_besides_lossesB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
 
 var (
 	file_internal_protocol_api_status_proto_rawDescOnce sync.Once
@@ -728,6 +739,7 @@ func file_internal_protocol_api_status_proto_init() {
 		return
 	}
 	file_internal_protocol_api_restore_proto_init()
+	file_internal_protocol_api_status_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

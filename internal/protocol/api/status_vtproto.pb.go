@@ -116,6 +116,10 @@ func (m *CellReport) CloneVT() *CellReport {
 	r.OldestParked = m.OldestParked
 	r.LoneHolds = m.LoneHolds
 	r.MarksNeeded = m.MarksNeeded
+	if rhs := m.WorstBesidesLosses; rhs != nil {
+		tmpVal := *rhs
+		r.WorstBesidesLosses = &tmpVal
+	}
 	if rhs := m.FromSecrets; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -462,6 +466,15 @@ func (m *CellReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WorstBesidesLosses != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.WorstBesidesLosses))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x8a
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.MarksNeeded != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MarksNeeded))
@@ -872,6 +885,9 @@ func (m *CellReport) SizeVT() (n int) {
 	}
 	if m.MarksNeeded != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MarksNeeded))
+	}
+	if m.WorstBesidesLosses != nil {
+		n += 3 + protohelpers.SizeOfVarint(uint64(*m.WorstBesidesLosses))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2264,6 +2280,26 @@ func (m *CellReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WorstBesidesLosses", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WorstBesidesLosses = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3693,6 +3729,26 @@ func (m *CellReport) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 10400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WorstBesidesLosses", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WorstBesidesLosses = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

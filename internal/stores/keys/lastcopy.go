@@ -28,7 +28,7 @@ func (s *Service) ConfirmAll(ctx context.Context) error {
 				missing++
 			}
 		}
-		if missing > vault.CellFailures {
+		if missing > vault.CellFailures && !catalog.KeyLost(state, id) { // the twin lacks that one too
 			doubted = append(doubted, id)
 		}
 		if len(doubted) == repairsAtOnce {

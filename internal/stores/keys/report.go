@@ -136,10 +136,12 @@ func (s *Service) reportRepairs(report *api.NodeReport) {
 			_, live := usable[node]
 			return !live || !slices.Contains(wrap.Nodes, node)
 		})
-		worst = max(worst, unreachable(wrap, usable)+len(nodes))
+		if !catalog.KeyLost(state, id) {
+			worst = max(worst, unreachable(wrap, usable)+len(nodes))
+		}
 	}
+	cell.NoteMissing(uint32(worst))
 	if cell.LostKeys = uint64(len(s.lostKeys())); cell.LostKeys > 0 {
-		worst = max(worst, vault.CellFailures+1)
+		cell.WorstMissingShards = max(cell.WorstMissingShards, vault.CellFailures+1)
 	}
-	cell.WorstMissingShards = max(cell.WorstMissingShards, uint32(worst))
 }

@@ -23,6 +23,9 @@ func (s *Service) ReadFor(ctx context.Context, longest time.Duration) error {
 				step[member.PackID()] = kept
 			}
 		}
+		if lost := p.MissingSlots(); !lost.Empty() { // the twin lacks those too (R21)
+			step.Subtract(refset.Of(packdir.RefsOf(state, p.PackID(), lost)...))
+		}
 		if bytes += p.Bytes; bytes < batchWorkers*batchBytes && len(step) < batchWorkers*batchPacks {
 			continue
 		}

@@ -11,7 +11,9 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/log/packdir"
 	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/config"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -55,4 +57,48 @@ func TestR21_ANodeWithAShardOfALostKeyLeavesOnTheOperatorsWord(t *testing.T) {
 		s.Reshape(&client.Reshaping{Drain: []uint32{id}, AcceptLoss: true})
 		require.Len(t, s.Secrets.Map.Nodes, len(s.Machines)-1)
 	})
+}
+
+func TestKE10_AKeyThatBothSitesHaveLostHoldsUpNoReplacement(t *testing.T) {
+	withLostKey(t, func(t *testing.T, s *nodetest.Steered, _ client.BackupID) {
+		whole := s.Save("east", "ward")
+		replaceWestUnlessMoreIsLost(s)
+		require.NoError(t, s.ReadAt("east", whole))
+	})
+}
+
+func TestKE10_ChunksThatBothSitesHaveLostHoldUpNoReplacement(t *testing.T) {
+	t.Parallel()
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		_, err := s.Client("").Backup(t.Context(), nodetest.Noise(1, 200<<10), client.BackupOptions{Source: "server"})
+		require.NoError(t, err)
+		s.Halt(s.Machines)
+		for _, m := range slices.Concat(s.Site(0)[:5], s.Site(1)[:5]) {
+			require.NoError(t, m.Disk.RemoveAll("/data/shards"))
+		}
+		s.BootAndSettle(s.Machines)
+		s.Await("the loss is logged", func() (logged bool) {
+			s.View(s.Machines[0], func(r rsm.Reader) { logged = packdir.Sum(r).LostPacks > 0 })
+			return logged
+		})
+		time.Sleep(nodetest.SettleTime)
+		whole := s.Save("east", "ward")
+		replaceWestUnlessMoreIsLost(s)
+		require.NoError(t, s.ReadAt("east", whole))
+	})
+}
+
+// replaceWestUnlessMoreIsLost first shows that the old loss hides no new one.
+func replaceWestUnlessMoreIsLost(s *nodetest.Steered) {
+	for source := "a"; len(source) < 30; source += "a" { // so that some pack has a shard on all three
+		s.Save("east", source)
+	}
+	hit := s.Site(0)[:3]
+	s.Halt(s.Site(1))
+	s.Halt(hit)
+	time.Sleep(nodetest.SettleTime)
+	requireWestStays(s)
+
+	s.BootAndSettle(hit)
+	s.Reshape(s.WithNodes(&client.Reshaping{Lost: true, WholeSite: true}, 1, 0, config.MinCellNodes))
 }
