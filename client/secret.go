@@ -67,7 +67,8 @@ type Rotation struct {
 	Generation int `json:"generation"`
 	// Complete says that the old secret opens no disk, and has left the file. It opens no door either way.
 	Complete bool `json:"complete"`
-	// Resumed says that this call drew no secret, and went on with an earlier call's. A copy of the file that was made since that one has it too.
+	// Resumed says that this call drew no secret, and went on with an earlier call's. A copy of the file that was made
+	// since that one has it too.
 	Resumed bool `json:"resumed"`
 }
 
@@ -105,7 +106,8 @@ func (c *Client) PlanRotation(ctx context.Context, keep []string) (_ *RotationPl
 
 // RotateSecret replaces the master secret of the secrets file at a path while the cluster runs, or resumes that.
 // The file has the new secret before any node hears of it, and loses the old one only when the rotation is complete.
-// A refusal leaves the file as it was. Once it has begun the cluster goes on by itself, and after Unknown a repeat finishes the file.
+// A refusal leaves the file as it was. Once it has begun the cluster goes on by itself, and after Unknown a repeat
+// finishes the file.
 func (c *Client) RotateSecret(ctx context.Context, secretsPath string, options RotateOptions) (_ *Rotation, failure error) {
 	defer giveKind(&failure)
 	secrets, err := config.LoadCluster(secretsPath)
@@ -178,12 +180,13 @@ func (r *rotator) adopt(m *site.Map) error {
 		err = r.secrets.Save(r.path)
 	}
 	if err == nil {
-		r.say("the file has the present master secret again, so keep it safe: it can add nodes, and replace any that are lost")
+		r.say("the file has the present master secret again, so keep it safe: it can now replace lost nodes")
 	}
 	return err
 }
 
-// request asks for the file's next secret. That leaves the file again once it is certain that the cluster will never take it (R18).
+// request asks for the file's next secret. That leaves the file again once it is certain that the cluster will never
+// take it (R18).
 func (r *rotator) request(ctx context.Context) error {
 	before, err := config.LoadCluster(r.path)
 	if err == nil {
@@ -204,7 +207,8 @@ func (r *rotator) request(ctx context.Context) error {
 		return nil
 	}
 	if KindOf(err) == Denied && strings.Contains(err.Error(), api.Fingerprint(request.Root)) {
-		return fmt.Errorf("%w. Upgrade the nodes first: those of 0.8.0 have an officer approve one secret, and each try draws another", err)
+		return fmt.Errorf("%w. Upgrade the nodes first: those of 0.8.0 have an officer approve one secret, "+
+			"and each try draws another", err)
 	}
 	return err
 }

@@ -86,7 +86,8 @@ The cluster does that by itself. If the command ends sooner, repeat it with the 
 				human.Printf(w, "The old master secret opens no door. It opens the disks until lockvault status says that the change is complete: then repeat this command.\n")
 			}
 			if result.Resumed {
-				human.Printf(w, "This run drew no secret, and went on with an earlier run's. If the file was copied since that one began, rotate again once this change is complete.\n")
+				human.Printf(w, "This run drew no secret, and went on with an earlier run's. "+
+					"If the file was copied since that one began, rotate again once this change is complete.\n")
 			}
 			human.Printf(w, "Put %s in both safe places now: the older copies lack the new secret.\n", human.Line(secretsPath))
 		})

@@ -370,7 +370,8 @@ func (n *node) openCatalog() (err error) {
 	n.cleaner = cleaner
 	shaper := reshape.New(reshape.Config{
 		Peers: n.gated, Ungated: n.peers, Server: twinChecked{n}, Log: n.rebuild.Settled(), Logger: n.logger,
-		Keyring: n.ring, Settings: n.settings, Rebuild: n.rebuild, Opened: n.rebuild.Opened(), Enlist: cleaner.Enlist, Release: n.keys.Release, Note: n.twin.Note,
+		Keyring:  n.ring,
+		Settings: n.settings, Rebuild: n.rebuild, Opened: n.rebuild.Opened(), Enlist: cleaner.Enlist, Release: n.keys.Release, Note: n.twin.Note,
 		Status: func(ctx context.Context, at vault.Site, cell vault.CellID) (*api.CellStatus, error) {
 			return n.status.Cell(ctx, at, cell, &api.StatusRequest{Quick: true})
 		},

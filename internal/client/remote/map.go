@@ -130,7 +130,8 @@ func (c *Cluster) replace(known, confirmed *site.Map) {
 // Nor does one lead to a second cluster, which lacks this one's backups.
 func mayFollow(m, known *site.Map) bool {
 	return bytes.Equal(m.GetClusterId(), known.ClusterId) && len(m.GetSites()) == vault.Sites && len(m.GetCells()) > 0 &&
-		m.Sites[0].Incarnation >= known.Sites[0].Incarnation && m.Sites[1].Incarnation >= known.Sites[1].Incarnation && !site.AreTwoClusters(m, known)
+		m.Sites[0].Incarnation >= known.Sites[0].Incarnation && m.Sites[1].Incarnation >= known.Sites[1].Incarnation &&
+		!site.AreTwoClusters(m, known)
 }
 
 // supersedes reports whether m is a later map of the same cluster.

@@ -20,7 +20,8 @@ func admit(m *site.Map, request *api.ReshapeRequest, ring *keyring.Ring) error {
 		return invalid("a change admits the keys of all its new nodes, and of no others")
 	}
 	g := m.Generation()
-	if g == nil || int(g.Number) >= len(ring.All) || !hmac.Equal(request.Proof, ring.All[g.Number].Vouch(request.Admissions)) {
+	if g == nil || int(g.Number) >= len(ring.All) ||
+		!hmac.Equal(request.Proof, ring.All[g.Number].Vouch(request.Admissions)) {
 		return invalid("the new nodes' keys do not come from the cluster's present master secret")
 	}
 	m.Credentials.Generation = g.Admitting(request.Admissions)

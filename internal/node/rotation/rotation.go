@@ -170,7 +170,9 @@ func (s *service) rotate(ctx context.Context, from *vault.Identity, asked *api.R
 	// An officer approves the act, and not one secret, since each try brings a fresh one.
 	act, text := describe("", asked), describe(" to "+api.Fingerprint(asked.Root), asked)
 	if err == nil {
-		err = s.Guard.Check(ctx, &api.GuardedAct{By: api.CallerOf(from), FromOfficers: 1, Ticket: request.Ticket, Digest: request.Digest, Text: act})
+		err = s.Guard.Check(ctx, &api.GuardedAct{
+			By: api.CallerOf(from), FromOfficers: 1, Ticket: request.Ticket, Digest: request.Digest, Text: act,
+		})
 	}
 	if err == nil {
 		err = s.Credentials.RecordKey(ctx, from)

@@ -6,7 +6,8 @@ func (c *CellReport) NoteMissing(shards uint32) {
 	c.WorstBesidesLosses = new(max(c.GetWorstBesidesLosses(), shards))
 }
 
-// MissingBesidesLosses is WorstMissingShards without what is logged as lost at both sites. Nodes of 0.8.0 count that too.
+// MissingBesidesLosses is WorstMissingShards without what is logged as lost at both sites. Nodes of 0.8.0 count that
+// too.
 func (c *CellReport) MissingBesidesLosses() uint32 {
 	if c == nil || c.WorstBesidesLosses == nil {
 		return c.GetWorstMissingShards()

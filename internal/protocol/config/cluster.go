@@ -125,7 +125,8 @@ func (c *Cluster) Node(id vault.NodeID, dataDir string) (*Node, error) {
 	}
 	master, former := c.Newest()
 	return &Node{
-		ID: id, DataDir: dataDir, Trust: c.Trust, Credential: &pki.Credential{Certificate: certificate, Key: key}, Map: c.Map,
+		ID: id, DataDir: dataDir, Trust: c.Trust, Map: c.Map,
+		Credential:   &pki.Credential{Certificate: certificate, Key: key},
 		MasterSecret: master.MasterSecret, Former: former, DedupSecret: c.lasting().Dedup, Founder: c.Founder,
 	}, nil
 }

@@ -82,13 +82,15 @@ func (c *Cluster) CheckCurrent(m *site.Map) error {
 	c.recall(m.Generation())
 	g, roots := m.Generation(), c.roots()
 	if n := int(g.GetNumber()); n > 0 && (n >= len(roots) || !bytes.Equal(roots[n].Root(), g.Root)) && !c.LacksRoot(g) {
-		return vault.Errorf(vault.Invalid, "these secrets are out of date: use the copy that the last lockvault secret rotate wrote, or if that is lost run it with --from-node")
+		return vault.Errorf(vault.Invalid, "these secrets are out of date: use the copy that "+
+			"the last lockvault secret rotate wrote, or if that is lost run it with --from-node")
 	}
 	return nil
 }
 
 // Adopt brings a file that is out of date up to a map's master secret, which a node's config opens.
-// No node has the root keys that were missed, so until it has been rotated the file makes only new nodes' configs: see Admit.
+// No node has the root keys that were missed, so until it has been rotated the file makes only new nodes' configs: see
+// Admit.
 func (c *Cluster) Adopt(m *site.Map, node *Node) error {
 	secret, former, err := keyring.SecretOf(m.Generation(), node.MasterSecret, node.ID, node.Credential.Key)
 	if err != nil || len(former) == 0 || former[0] != c.lasting() {

@@ -12,8 +12,8 @@ import (
 // rotation makes another, and that needs every node. So the change that brings new nodes lists their keys in the map,
 // as a rotation does with those of the old ones (R32).
 
-var errRootless = vault.Errorf(vault.Invalid, "these secrets were made up from a node's config, and can only add or replace "+
-	"nodes: once every node runs, make them whole with lockvault secret rotate")
+var errRootless = vault.Errorf(vault.Invalid, "these secrets were made up from a node's config, "+
+	"and can only add or replace nodes: once every node runs, make them whole with lockvault secret rotate")
 
 // LacksRoot reports whether the file has the master secret of a generation, which may be nil, without its root key.
 func (c *Cluster) LacksRoot(g *site.Generation) bool {
@@ -34,7 +34,9 @@ func (c *Cluster) Admit(g *site.Generation, nodes []*site.Node) (admissions []*s
 	for _, n := range nodes {
 		key := pki.NewKey()
 		c.admitted[n.NodeID()] = key
-		admissions = append(admissions, &site.Admission{Node: n.Id, Key: pki.PublicKey(key), Envelope: c.MasterSecret.Envelope(key)})
+		admissions = append(admissions, &site.Admission{
+			Node: n.Id, Key: pki.PublicKey(key), Envelope: c.MasterSecret.Envelope(key),
+		})
 	}
 	keys := c.MasterSecret.Keys()
 	return admissions, keys.Vouch(admissions)

@@ -44,7 +44,9 @@ func (g *Generation) Further(other *Generation) *Generation {
 
 // Admitting returns the generation with those of some nodes that it has no entry for. It leaves g as it is.
 func (g *Generation) Admitting(nodes []*Admission) *Generation {
-	added := slices.DeleteFunc(slices.Clone(nodes), func(a *Admission) bool { return g.Admission(vault.NodeID(a.GetNode())) != nil })
+	added := slices.DeleteFunc(slices.Clone(nodes), func(a *Admission) bool {
+		return g.Admission(vault.NodeID(a.GetNode())) != nil
+	})
 	if len(added) == 0 {
 		return g
 	}

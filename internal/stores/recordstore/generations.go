@@ -9,9 +9,10 @@ import (
 // A node on an image from before a rotation obeys whoever has the replaced master secret, so its records may be his.
 // Each copy therefore says which generation its holder has heard of. From level 5, no copy takes anything from one
 // that is older than the generation in force, and a node's own such copy starts again from nothing (R32).
-// No honest write is lost by that: a secret comes into force only once most voters of each catalog cell have heard of it.
+// No honest write is lost by that: a secret comes into force only once most voters of each catalog cell have heard of
+// it.
 
-var errReplacedSecret = vault.Errorf(vault.Unavailable, "that copy of the records has missed a change of the master secret")
+var errReplacedSecret = vault.Errorf(vault.Unavailable, "those records have missed a change of the master secret")
 
 // generations is what a replica knows of the master secret.
 type generations struct {

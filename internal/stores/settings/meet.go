@@ -31,7 +31,8 @@ func checkMet(old, next *site.Map) error {
 	return checkSuccessor(old, next)
 }
 
-// supplant returns kept in a form that a node or a cell takes up in place of dropped: with a higher version and revisions.
+// supplant returns kept in a form that a node or a cell takes up in place of dropped: with a higher version and
+// revisions.
 func supplant(kept, dropped *site.Map) *site.Map {
 	passesPolicies := kept.Policies.GetRevision() > dropped.Policies.GetRevision() || samePolicies(kept, dropped)
 	if kept.Version > dropped.Version && passesRevisions(kept, dropped) && passesPolicies {

@@ -174,10 +174,12 @@ func (s *Service) warnOfMeeting(sent, made *site.Map) {
 	switch {
 	case ahead || behind:
 	case outdates(own, sent) || outdates(sent, own):
-		s.config.Logger.Warn("changes to the cluster's map that were made under a replaced master secret are void", "version", made.Version)
+		s.config.Logger.Warn("changes to the cluster's map that were made under a replaced master secret are void",
+			"version", made.Version)
 	case areTwoClusters(own, sent):
 		s.config.Logger.Warn("this cell was divided between two clusters, and this node has changed sides")
 	default:
-		s.config.Logger.Warn("two histories of the cluster's map have met, and are merged: check the holds on sources, the policies and the nodes", "version", made.Version)
+		s.config.Logger.Warn("two histories of the cluster's map have met, and are merged: "+
+			"check the holds on sources, the policies and the nodes", "version", made.Version)
 	}
 }

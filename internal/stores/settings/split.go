@@ -16,7 +16,8 @@ import (
 
 // The tiebreaker lets only one site replace the other, but an operator can override it, and levels below 4 have none. That can leave two
 // clusters of one identity, which never call each other. So the nodes of cell 0 keep asking those that were given up (R8).
-// While one of them answers for such a cluster, status says so, and nothing is removed or swept here that it would go on restoring.
+// While one of them answers for such a cluster, status says so, and nothing is removed or swept here that it would go
+// on restoring.
 
 const (
 	// splitCheck is how often a node of cell 0 asks.

@@ -19,7 +19,8 @@ import (
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
-// inACopy rotates the secret, and then lets a thief act on images of all machines from before, with the secrets of then.
+// inACopy rotates the secret, and then lets a thief act on images of all machines from before, with the secrets of
+// then.
 // It leaves the true cluster running, and returns the thief's disks.
 func (h *hospital) inACopy(act func(old *config.Cluster)) (fed []*disktest.Disk) {
 	old, images := h.copyFile(), h.CopyDisks(h.Machines)

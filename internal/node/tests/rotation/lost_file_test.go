@@ -21,7 +21,9 @@ func (h *hospital) loseTheFile(machines []*nodetest.Machine) *config.Cluster {
 	require.NoError(h.T, h.rotate(h.Ctx, client.RotateOptions{NoWait: true}))
 	lost := h.copyFile()
 	h.Halt(machines)
-	h.Machines = slices.DeleteFunc(slices.Clone(h.Machines), func(m *nodetest.Machine) bool { return slices.Contains(machines, m) })
+	h.Machines = slices.DeleteFunc(slices.Clone(h.Machines), func(m *nodetest.Machine) bool {
+		return slices.Contains(machines, m)
+	})
 	time.Sleep(nodetest.SettleTime)
 
 	require.NoError(h.T, older.Save(h.file))
@@ -51,7 +53,8 @@ func TestAR13_WhatIsLostWithTheNewFileCanBeReplaced(t *testing.T) {
 					change = &client.Reshaping{Drain: []uint32{gone[0].Config.Self().Id}}
 				}
 				lost := h.loseTheFile(gone)
-				require.ErrorContains(t, errOf(h.Secrets.Node(h.Machines[0].Config.ID, "/data")), "secret rotate", "no node would let it in")
+				_, err := h.Secrets.Node(h.Machines[0].Config.ID, "/data")
+				require.ErrorContains(t, err, "secret rotate", "no node would let it in")
 
 				h.Boot(h.ReshapeBy(h.admin, h.admitted(h.WithNodes(change, nodetest.West, 0, len(gone)))))
 				require.NoError(t, h.Secrets.Save(h.file))

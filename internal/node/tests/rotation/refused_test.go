@@ -90,7 +90,8 @@ func TestAR12_AnAbandonedSecretThatTheClusterHasTakenIsNotLost(t *testing.T) {
 // The rig's administrator stands for the thief's here. It has the first one's name and role, and is met before it.
 func TestAR12_OnlyTheCredentialThatInitMadeIsTheFirstAdministrators(t *testing.T) {
 	inHospital(t, 1, func(t *testing.T, h *hospital) {
-		cfg, err := h.Secrets.Client(vault.Identity{Name: "admin", Roles: vault.RoleAdmin, Expires: pki.Expiry(time.Now().Unix())})
+		ends := pki.Expiry(time.Now().Unix())
+		cfg, err := h.Secrets.Client(vault.Identity{Name: "admin", Roles: vault.RoleAdmin, Expires: ends})
 		require.NoError(t, err)
 		id, err := cfg.Identity()
 		require.NoError(t, err)

@@ -164,9 +164,11 @@ func TestKE3_NothingIsSweptWhileASecondClusterAnswers(t *testing.T) {
 		with.use().RequireProblem("", "erased bytes stay on disk")
 		without.requireRestores()
 
-		// These are too large for one call, and so claim chunks under the epoch that the other cluster has left in cell 1.
+		// These are too large for one call, and so claim chunks under the epoch that the other cluster has left in
+		// cell 1.
 		for i := range uint64(2) {
-			_, err := with.use().Client("").Backup(t.Context(), nodetest.Noise(i, 12<<20), client.BackupOptions{Source: fmt.Sprint("s", i)})
+			options := client.BackupOptions{Source: fmt.Sprint("s", i)}
+			_, err := with.use().Client("").Backup(t.Context(), nodetest.Noise(i, 12<<20), options)
 			require.NoError(t, err)
 		}
 	})
