@@ -77,12 +77,12 @@ The window is the last 24 hours by the cluster's clocks. `--window` takes anothe
 | A central job with `every` | A backup in each of its parts as well, or it is `incomplete`. With set hours, that covers the last 24 hours of parts. If the job's `keep` had ended all its backups, the parts up to then are not judged. |
 | Any other job with two backups, such as a dump from cron | A backup in the window, once it has been silent for twice its usual interval, which is the median of its last seven. With set hours, a nightly job is expected every night. |
 
-A job is `ok`, `missed`, `incomplete`, `unknown`, or `waiting` if nothing is due. Only a backup makes it `ok`. Its agent gives the [cause](../docs/jobs.md#why-a-backup-is-missing) of a miss, from the runs in the window, or that is `unknown`. Cron's jobs have the cause `silent`.
+A job is `ok`, `missed`, `incomplete`, `unknown`, or `waiting` if nothing is due. Only a whole backup that is not damaged makes it `ok`. Its agent gives the [cause](../docs/jobs.md#why-a-backup-is-missing) of a miss, from the runs in the window, or that is `unknown`. Cron's jobs have the cause `silent`.
 A later backup marks a miss as `caught_up`, which ends its alert.
 
 To retire a machine, revoke its credentials, or if it has none, invite its name and revoke that.
 
-A job from cron is expected for 65 days, or until an edit of it saves some of the same paths. One with no `--job` name also ends when a central job saves those paths.
+A job from cron is expected for 65 days, or until an edit of it saves some of the same paths. A single backup with no name passes for an edit only for three of the job's intervals. One with no `--job` name also ends when a central job saves those paths.
 If you stop a job on purpose, or give a dump or an image another name, run `lockvault job retire BACKUP` as an administrator, with the newest backup that the report shows for it.
 That keeps its backups, and is in the audit trail. The job is expected again once it makes another backup.
 
@@ -93,7 +93,7 @@ Tables show 20 rows each. `--all`, CSV and JSON show every one.
 | JSON | CSV `kind` | Meaning |
 | --- | --- | --- |
 | `missed`, `causes` | `missed`, `cause` | Sources with no backup, the longest silent first. |
-| `incomplete` | `incomplete` | Sources with a job that was missed, or whose backups all lack files. |
+| `incomplete` | `incomplete` | Sources with a job that was missed, or whose backups all lack files or are damaged. |
 | `unknown`, `unread` | `unknown`, `unread` | Sources that cannot be judged, and why. A site that has restarted alone cannot list the jobs, and no backup records its job before `upgrade finish`. A job that still fails is then `missed` on its agent's word. |
 | `jobs`, in those rows | `job-STATE` | The jobs to blame. At the top level, `jobs` counts all by state. |
 | `new_sources`, `waiting_sources` | | How many first appeared after the window, and how many have no job due. |
@@ -101,7 +101,7 @@ Tables show 20 rows each. `--all`, CSV and JSON show every one.
 | `shrunk` | `shrunk` | A source's newest backup, or a job's newest since the window began, if it has [shrunk](../docs/retention.md#backups-that-have-shrunk). |
 | `unusual` | `unusual` | The first [unusual](../docs/ransomware.md) backup of the window or the last three days. `alarm` names the last normal one. |
 | `retired` | `retired` | Sources that would be missed, but are retired. |
-| `growers` | `grew` | The ten sources that grew most. |
+| `growers` | `grew` | The ten sources that grew most, with each job compared with itself. |
 | `window` | `window` | Its backups, from `first_began` to `last_backup`. `overran` counts those that ended after it. |
 | `days` | `day` | The backups still kept from each of the last 30 local days. |
 | `space` | `backups`, `chunks` | The size of all backups, and of one site's chunks. Their ratio includes compression. |

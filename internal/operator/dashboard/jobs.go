@@ -34,14 +34,15 @@ func withJob(page *listPage, r *http.Request, all []report.Summary) (kept []repo
 	return kept
 }
 
-// failedJobs names those of a source's jobs that were not saved whole, if it has several.
-func failedJobs(all []report.Job) (names []string) {
+// failedJobs returns those of a source's jobs that were not saved whole, if it has several.
+func failedJobs(all []report.Job) (failed []report.Job) {
 	for _, job := range all {
 		if job.Cause != "" && len(all) > 1 {
-			names = append(names, cmp.Or(job.Name, "a job with no name"))
+			job.Name = cmp.Or(job.Name, "a job with no name")
+			failed = append(failed, job)
 		}
 	}
-	return names
+	return failed
 }
 
 // agentState returns what a source's agent last said of a job, or nil. It is for the page of that source.

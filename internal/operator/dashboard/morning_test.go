@@ -145,7 +145,7 @@ func TestM6_TheNightsVerdictOutlastsTheMorning(t *testing.T) {
 	w.change(func() { w.date = at(7) })
 	readAgain(t, d)
 	sources := func() string { return b.textAt("/sources", "table") }
-	require.Regexp(t, `(?s)db-good\s+ok.*db-off\s+incomplete: command-failed dump.*db-parked\s+missed: command-failed dump, files`+
+	require.Regexp(t, `(?s)db-good\s+ok.*db-off\s+incomplete: command-failed dump.*db-parked\s+missed dump: command-failed, files: parked`+
 		`.*db-retried\s+incomplete: command-failed dump`, sources())
 	require.Regexp(t, `(?s)files\s+missed: parked.*parked, on 4 May`, b.textAt("/source?name=db-parked", "#jobs"))
 	metrics := func() string { return (&visitor{Handler: d.metricsHandler()}).get("/metrics").Body.String() }

@@ -35,6 +35,8 @@ type readings struct {
 	Report view[report.Report]
 	// Outdated says that the report may no longer be true, since the cluster has changed or does not answer.
 	Outdated bool
+	// Recovered says that the report was made in an outage, which is over.
+	Recovered bool
 }
 
 // Unsure reports whether the last reading of the health may no longer be true.
@@ -61,6 +63,9 @@ func (d *Dashboard) read(r *http.Request) readings {
 	d.report.freshen()
 	now := d.compare(d.status.get(ctx), d.report.get(ctx))
 	if now.Outdated {
+		if now.Recovered {
+			d.report.retry()
+		}
 		if now.Report.Age > now.Status.Age {
 			d.report.hurry()
 		} else {
@@ -70,7 +75,7 @@ func (d *Dashboard) read(r *http.Request) readings {
 	}
 	// Health is read more often, so it learns of a revocation first.
 	if errors.Is(now.Status.Failure, vault.Denied) {
-		now.Report, now.Outdated = view[report.Report]{Failure: now.Status.Failure}, false
+		now = readings{Status: now.Status, Report: view[report.Report]{Failure: now.Status.Failure}}
 	}
 	return now
 }
@@ -83,7 +88,8 @@ func (d *Dashboard) compare(status view[client.Status], made view[report.Report]
 	case made.Failure != nil, status.Failure != nil:
 		r.Outdated = true
 	case status.Value != nil:
-		r.Outdated = made.Value.Situation != report.SituationOf(status.Value, d.config.Window, d.config.Zone)
+		r.Recovered = status.Value.Writable && made.Value.MadeInOutage() && status.Age < made.Age
+		r.Outdated = r.Recovered || made.Value.Situation != report.SituationOf(status.Value, d.config.Window, d.config.Zone)
 	}
 	return r
 }

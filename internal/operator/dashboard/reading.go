@@ -32,6 +32,7 @@ type reading[T any] struct {
 	failure error
 	taken   time.Time
 	due     time.Time
+	ended   time.Time     // the last attempt
 	soonest time.Time     // to which hurry may bring due forward
 	taking  chan struct{} // closed when the attempt under way ends; nil if there is none
 }
@@ -62,6 +63,17 @@ func (r *reading[T]) hurry() {
 	r.due = r.soonest
 }
 
+// retry has a value taken again as if its attempt had failed. One that waited for a silent site was slow without
+// costing the cluster much, and so has earned no long rest.
+func (r *reading[T]) retry() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if again := r.ended.Add(retryAfter); again.Before(r.soonest) {
+		r.soonest = again
+	}
+	r.due = r.soonest
+}
+
 func (r *reading[T]) attempt() {
 	ctx, cancel := context.WithTimeout(r.ctx, takePatience)
 	defer cancel()
@@ -77,7 +89,8 @@ func (r *reading[T]) attempt() {
 	} else if errors.Is(err, vault.Denied) {
 		r.value = nil // a revoked credential shows nothing more
 	}
-	r.failure, r.due, r.soonest = err, time.Now().Add(rest), time.Now().Add(min(rest, leastRest))
+	r.ended = time.Now()
+	r.failure, r.due, r.soonest = err, r.ended.Add(rest), r.ended.Add(min(rest, leastRest))
 	close(r.taking)
 	r.taking = nil
 }

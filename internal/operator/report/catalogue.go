@@ -64,6 +64,7 @@ type Protected struct {
 	Created, LockEnds time.Time
 	LogicalBytes      uint64
 	Holds             []client.Hold
+	Damaged           bool
 }
 
 // add takes listings oldest first. source is l.Source, in memory that all its backups share.
@@ -73,7 +74,7 @@ func (c *Catalogue) add(l Backup, source string) {
 		if len(list) == 2*MaxProtected {
 			list = c.newest(list)
 		}
-		return append(list, Protected{l.ID, source, l.Created, l.LockEnds, l.LogicalBytes, l.Holds})
+		return append(list, Protected{l.ID, source, l.Created, l.LockEnds, l.LogicalBytes, l.Holds, l.Damaged})
 	}
 	if !l.LockEnds.IsZero() && !l.Created.Before(c.oldBefore) {
 		c.Locked = keep(c.Locked)

@@ -19,6 +19,8 @@ const (
 	causeOutOfReach = "out-of-reach"
 	causeRunning    = "running"
 	causeWaiting    = "waiting"
+	// causeDamaged means that a backup was made, and has since lost data at both sites.
+	causeDamaged = "damaged"
 )
 
 // longestSilence is how long an agent that is in reach may go without calling.

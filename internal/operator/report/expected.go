@@ -277,6 +277,9 @@ func (t *tally) credit(h *history, l *client.Listing) {
 		job = new(ownJob)
 		t.lines[line] = job
 	}
+	if l.Created.Before(t.window.from) {
+		job.before = later(job.before, l)
+	}
 	if job.add(l, t.window); job.last == l && !line.Previous.IsZero() {
 		// A record below level 4 does not name the backup before it, so its gap may span some that a policy has thinned out.
 		if job.gapIsDoubtful {

@@ -11,11 +11,11 @@ import (
 
 // ExportLocks writes a row of CSV for each locked backup, as it is now. After an error the rows are not all there.
 func ExportLocks(ctx context.Context, w io.Writer, cluster Cluster, now time.Time) error {
-	_, err := export(ctx, w, cluster, now, []string{"locked_until"}, func(b Backup) [][]string {
+	_, err := export(ctx, w, cluster, now, []string{"locked_until", "damaged"}, func(b Backup) [][]string {
 		if b.LockEnds.IsZero() {
 			return nil
 		}
-		return [][]string{{stamp(b.LockEnds)}}
+		return [][]string{{stamp(b.LockEnds), strconv.FormatBool(b.Damaged)}}
 	})
 	return err // a lock needs both sites, so either has them all
 }

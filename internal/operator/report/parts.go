@@ -1,6 +1,7 @@
 package report
 
 import (
+	"slices"
 	"sort"
 	"time"
 
@@ -27,9 +28,30 @@ func (j *centralJob) noteRun(l *client.Listing, previous time.Time) {
 	if closed > 0 && j.parts[closed-1].Opens.After(j.ranUntil) {
 		j.skipped = j.parts[closed-1]
 	}
+	j.noteDamage(l, j.parts[closed:])
 	if l.Created.After(j.ranUntil) {
 		j.ranUntil = l.Created
 	}
+}
+
+// noteDamage keeps lost. open are the parts that had not closed when the backup began. It follows the backup's add.
+func (j *centralJob) noteDamage(l *client.Listing, open []jobfile.Run) {
+	if len(open) == 0 || l.Created.Before(open[0].Opens) {
+		return
+	}
+	part := open[0]
+	j.lost = slices.DeleteFunc(j.lost, func(lost jobfile.Run) bool { return lost == part })
+	if j.intact == nil || j.intact.Created.Before(part.Opens) {
+		j.lost = append(j.lost, part)
+	}
+}
+
+func (j *centralJob) lastLost() (_ span, found bool) {
+	if len(j.lost) == 0 {
+		return span{}, false
+	}
+	part := j.lost[len(j.lost)-1]
+	return span{part.Opens, part.Closes}, true
 }
 
 // lastSkipped returns the last part without a backup, of those that opened after the source was first heard of.

@@ -119,7 +119,7 @@ type Source struct {
 	Backup       string      `json:"backup,omitempty"`
 	Created      human.Exact `json:"created,omitzero"`
 	LogicalBytes uint64      `json:"logical_bytes"`
-	// GrowthBytes compares its size with that of the last backup before the window.
+	// GrowthBytes compares each of its jobs' sizes with that job's last backup before the window.
 	GrowthBytes int64 `json:"growth_bytes"`
 	// CaughtUp means that all that missed the window has been saved since.
 	CaughtUp bool `json:"caught_up,omitempty"`

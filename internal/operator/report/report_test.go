@@ -309,3 +309,43 @@ func TestF26_ACredentialThatOnlyRestoresNeitherRetiresNorAddsASource(t *testing.
 	require.Equal(t, []string{"web-1"}, names(r.Missed))
 	require.Empty(t, r.Retired)
 }
+
+func TestCH9_EachJobsGrowthGoesByItsOwnBackups(t *testing.T) {
+	sized := func(bytes uint64, all backups) backups {
+		return with(all, func(l *client.Listing) { l.LogicalBytes = bytes })
+	}
+	edited := func(l *client.Listing) { l.Series++ }
+	before := slices.Concat(sized(5000, saved("files", -24)), sized(10, saved("dump", -23)))
+	for name, c := range map[string]struct {
+		since backups
+		want  int64
+	}{
+		"nothing has changed":    {slices.Concat(sized(10, saved("dump", 1)), sized(5000, saved("files", 2))), 0},
+		"both have grown":        {slices.Concat(sized(5100, saved("files", 1)), sized(13, saved("dump", 2))), 103},
+		"one has not run":        {sized(5100, saved("files", 1)), 100},
+		"one has shrunk":         {slices.Concat(sized(5100, saved("files", 1)), sized(3, saved("dump", 2))), 93},
+		"a new job has no past":  {sized(9000, saved("vm", 1)), 0},
+		"a named job was edited": {with(sized(7000, saved("files", 1)), edited), 2000},
+	} {
+		f := &fake{status: client.Status{Time: hour(10)}, listings: slices.Concat(before, c.since)}
+		r, err := MakeWithCatalogue(t.Context(), f, Night, time.UTC)
+		require.NoError(t, err)
+		require.Equal(t, c.want, r.Catalogue.Sources[0].GrowthBytes, name)
+		require.Equal(t, c.want > 0, len(r.Growers) == 1, name)
+	}
+}
+
+func TestCH10_TheTextGivesEachJobsOwnCause(t *testing.T) {
+	f := &fake{
+		status: client.Status{Time: hour(10)}, listings: saved("dump", -23),
+		jobs: []*client.Job{central("dump", "22:00-06:00"), central("files", "22:00-06:00")},
+		machines: []*client.Machine{{Source: "db", LastContact: time.Now(), Jobs: []client.JobState{
+			failing("dump", "command-failed", 1, 2), failing("files", "missing-path", 1, 2),
+		}}},
+	}
+	r, err := Make(t.Context(), f, Night, time.UTC)
+	require.NoError(t, err)
+	var text strings.Builder
+	r.WriteText(&text, 20)
+	require.Regexp(t, `(?s)dump +missed +command-failed.*files +missed +missing-path`, text.String())
+}

@@ -22,6 +22,9 @@ type siteSituation struct {
 	parked, heldBack     uint64
 }
 
+// MadeInOutage reports whether some part of the cluster did not serve while the report was made.
+func (r *Report) MadeInOutage() bool { return len(r.Partial) > 0 || !r.Situation.writable }
+
 // SituationOf returns the situation in which a report would be made, given a status.
 func SituationOf(status *client.Status, window Period, zone *time.Location) Situation {
 	s := Situation{verdict: status.Verdict, writable: status.Writable}

@@ -29,13 +29,13 @@ type tally struct {
 // history is all that is kept about a source.
 type history struct {
 	facts
-	name            string
-	backups         int
-	allLines        client.Lines
-	before, damaged *client.Listing   // before is the newest that is older than the window
-	shrunk          []*client.Listing // since the window began, each the newest of its line so far
-	unusual         *Source
-	credited        bool // it has a credential that works
+	name     string
+	backups  int
+	allLines client.Lines
+	damaged  *client.Listing
+	shrunk   []*client.Listing // since the window began, each the newest of its line so far
+	unusual  *Source
+	credited bool // it has a credential that works
 }
 
 func newTally(now time.Time, window Period) *tally {
@@ -125,7 +125,6 @@ func (t *tally) add(b Backup) {
 		t.Days[day].LogicalBytes = plus(t.Days[day].LogicalBytes, l.LogicalBytes)
 	}
 	if l.Created.Before(t.Window.From) {
-		h.before = later(h.before, l)
 		return
 	}
 	h.shrunk = slices.DeleteFunc(h.shrunk, l.SameLine)
@@ -225,9 +224,7 @@ func (t *tally) finish() *Report {
 		h.lines = t.ownJobs(h)
 		v := t.judge(&h.facts)
 		s := describe(name, h.newest)
-		if h.before != nil {
-			s.GrowthBytes = int64(h.newest.LogicalBytes - h.before.LogicalBytes)
-		}
+		s.GrowthBytes = t.growth(h)
 		if s.GrowthBytes > 0 {
 			r.Growers = append(r.Growers, s)
 		}

@@ -11,7 +11,7 @@ import (
 )
 
 // This file is the verdict on one source: a function of facts, which asks nothing and reads no clock.
-// Only a listed backup makes a job or a source OK. What an agent says never does.
+// Only a listed backup that is not damaged makes a job or a source OK. What an agent says never does.
 
 // The states of a source or a job in the window. Only a source is New or Retired.
 const (
@@ -46,8 +46,9 @@ type Job struct {
 	Cause    string `json:"cause,omitempty"`
 	CaughtUp bool   `json:"caught_up,omitempty"`
 	// Backup is its newest, if it has any.
-	Backup  string      `json:"backup,omitempty"`
-	Created human.Exact `json:"created,omitzero"`
+	Backup       string      `json:"backup,omitempty"`
+	Created      human.Exact `json:"created,omitzero"`
+	LogicalBytes uint64      `json:"logical_bytes,omitempty"`
 }
 
 func (j Job) failed() bool { return j.State == Missed || j.State == Incomplete }
@@ -67,8 +68,12 @@ func (s span) precedes(l *client.Listing) bool { return l != nil && l.Created.Ad
 type record struct {
 	// last is the newest that began by the span's end, and newest the newest of all.
 	last, newest *client.Listing
-	// whole and wholeSince say that one which lacks no file is in the span, and after it. parked says that a parked one is in it.
-	whole, wholeSince, parked bool
+	// intact is the newest that is not damaged.
+	intact *client.Listing
+	// whole and wholeSince say that one which lacks no file and no data is in the span, and after it.
+	whole, wholeSince bool
+	// parked and damaged say that such a one is in the span.
+	parked, damaged bool
 }
 
 func (r *record) add(l *client.Listing, s span) {
@@ -77,12 +82,25 @@ func (r *record) add(l *client.Listing, s span) {
 		return
 	}
 	r.newest = later(r.newest, l)
+	if !l.Damaged {
+		r.intact = later(r.intact, l)
+	}
+	isWhole := !l.Incomplete && !l.Damaged
 	if s.precedes(l) {
-		r.wholeSince = r.wholeSince || !l.Incomplete
+		r.wholeSince = r.wholeSince || isWhole
 		return
 	}
 	r.last = later(r.last, l)
-	r.whole = r.whole || s.holds(l) && !l.Incomplete
+	r.whole = r.whole || s.holds(l) && isWhole
+	r.damaged = r.damaged || s.holds(l) && l.Damaged
+}
+
+// flaw says why none of the backups in the span is whole.
+func (r *record) flaw() string {
+	if r.damaged {
+		return causeDamaged
+	}
+	return api.CauseIncomplete
 }
 
 // circumstances are the facts that all sources share.
@@ -123,6 +141,8 @@ type centralJob struct {
 	// ranUntil is the date of its last backup so far. skipped is the last of its parts that lie between two backups, or zero.
 	ranUntil time.Time
 	skipped  jobfile.Run
+	// lost are the parts that have only damaged backups, oldest first.
+	lost []jobfile.Run
 }
 
 // schedule is when a central job was to save a source.
@@ -144,6 +164,8 @@ type schedule struct {
 type ownJob struct {
 	name string
 	record
+	// before is its newest backup that is older than the window.
+	before *client.Listing
 	// gaps are the times between its last few backups up to last, oldest first.
 	gaps []time.Duration
 	// gapIsDoubtful says that the last of them is too old or too vague to count once there is another.
@@ -182,11 +204,11 @@ func (c *circumstances) judge(f *facts) verdict {
 		v.state = New
 	case absent:
 		v.state, v.cause = Missed, c.causeOfAbsence(f, failures)
-		v.caughtUp = c.window.precedes(f.newest) && allCaughtUp
+		v.caughtUp = c.window.precedes(f.intact) && allCaughtUp
 	case len(failures) > 0:
 		v.state, v.cause, v.caughtUp = Incomplete, failures[0].Cause, allCaughtUp
 	case inWindow && !f.whole:
-		v.state, v.cause, v.caughtUp = Incomplete, api.CauseIncomplete, f.wholeSince
+		v.state, v.cause, v.caughtUp = Incomplete, f.flaw(), f.wholeSince
 	case c.jobsUnknown || some(Unknown):
 		v.state = Unknown
 	case inWindow || some(OK):
@@ -228,13 +250,16 @@ func (c *circumstances) judgeCentral(f *facts, j *centralJob) Job {
 	case wanted.holds(j.last):
 		job.saved(&j.record)
 		if part, found := j.lastSkipped(f.since); found {
-			job.State, job.CaughtUp = Incomplete, part.precedes(j.newest) && (job.State == OK || job.CaughtUp)
+			job.State, job.CaughtUp = Incomplete, part.precedes(j.intact) && (job.State == OK || job.CaughtUp)
 			job.Cause = c.causeOfMiss(part, f, j.name, &record{newest: j.newest, parked: j.parked})
+		} else if part, found := j.lastLost(); found {
+			job.CaughtUp = part.precedes(j.intact) && (job.State == OK || job.CaughtUp)
+			job.State, job.Cause = Incomplete, causeDamaged
 		}
 	case j.unlabelled && !c.stillFails(wanted, f, j.name):
 		job.State, job.Cause = Unknown, c.failureIn(wanted, f, j.name)
 	case owed || j.parked || c.failureIn(wanted, f, j.name) != "": // a run that was tried was owed
-		job.State, job.CaughtUp = Missed, wanted.precedes(j.newest)
+		job.State, job.CaughtUp = Missed, wanted.precedes(j.intact)
 		job.Cause = c.causeOfMiss(wanted, f, j.name, &j.record)
 	default:
 		job.State = Waiting
@@ -250,11 +275,11 @@ func (c *circumstances) judgeOwn(j *ownJob) Job {
 	case !j.parked && !c.isOverdue(j):
 		job.State = Waiting
 	case j.parked:
-		job.State, job.Cause, job.CaughtUp = Missed, api.CauseParked, c.window.precedes(j.newest)
+		job.State, job.Cause, job.CaughtUp = Missed, api.CauseParked, c.window.precedes(j.intact)
 	case j.mayBeRemoved:
 		job.State = Unknown
 	default:
-		job.State, job.Cause, job.CaughtUp = Missed, causeSilent, c.window.precedes(j.newest)
+		job.State, job.Cause, job.CaughtUp = Missed, causeSilent, c.window.precedes(j.intact)
 	}
 	return job
 }
@@ -281,13 +306,13 @@ func earlier(a, b time.Time) time.Time {
 
 func jobWith(name string, newest *client.Listing) Job {
 	s := describe(name, newest)
-	return Job{Name: name, Backup: s.Backup, Created: s.Created}
+	return Job{Name: name, Backup: s.Backup, Created: s.Created, LogicalBytes: s.LogicalBytes}
 }
 
 // saved sets the state of a job that has a backup in its span.
 func (j *Job) saved(r *record) {
 	j.State = OK
 	if !r.whole {
-		j.State, j.Cause, j.CaughtUp = Incomplete, api.CauseIncomplete, r.wholeSince
+		j.State, j.Cause, j.CaughtUp = Incomplete, r.flaw(), r.wholeSince
 	}
 }

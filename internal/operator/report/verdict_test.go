@@ -43,6 +43,7 @@ func with(all backups, change func(*client.Listing)) backups {
 }
 
 func torn(l *client.Listing)       { l.Incomplete = true }
+func damaged(l *client.Listing)    { l.Damaged = true }
 func parked(l *client.Listing)     { l.Parked, l.ID[0] = true, 1 }
 func unlabelled(l *client.Listing) { l.JobUnknown = true }
 func inBucket(l *client.Listing)   { l.Source, l.Independent = "s3:db", true }
@@ -105,6 +106,34 @@ func TestEachJobIsJudgedByWhatWasSavedInTheWindow(t *testing.T) {
 		"all is saved": {
 			jobs: both, backups: slices.Concat(filesSaved, saved("dump", 2)), agent: dumpRan,
 			want: "ok [dump ok] [files ok]",
+		},
+		"CH9: a damaged backup does not save its job": {
+			jobs: both, backups: slices.Concat(filesSaved, with(saved("dump", 2), damaged)), agent: dumpRan,
+			want: "damaged: damaged [dump incomplete: damaged] [files ok]",
+		},
+		"CH9: an edit's first backup stands for its job": {
+			backups: slices.Concat(saved("/etc", -71, -47, -23), saved("/etc/x", 1)), want: "ok",
+		},
+		"CH9: a damaged backup saves no job from cron": {
+			backups: with(saved("/etc", -47, -23, 1), damaged),
+			want:    "damaged: damaged [ incomplete: damaged]",
+		},
+		"CH9: a damaged backup saves no source": {backups: with(saved("/etc", 1), damaged), want: "damaged: damaged"},
+		"CH9: a damaged backup makes up for no miss": {
+			jobs: both, backups: slices.Concat(dumpStopped, with(saved("dump", 9), damaged)),
+			want: "damaged: no-agent [dump missed: no-agent] [files ok]",
+		},
+		"CH9: another backup in the window saves the job": {
+			jobs: jobs{dump}, backups: slices.Concat(saved("dump", 1), with(saved("dump", 2), damaged)),
+			want: "damaged [dump ok]",
+		},
+		"CH9: a damaged backup does not save its part of the day": {
+			jobs: sixHourly, backups: slices.Concat(saved("dump", -23, -17, -11, 1), with(saved("dump", -5), damaged)),
+			want: "damaged: damaged, caught up [dump incomplete: damaged, caught up]",
+		},
+		"CH9: another backup in that part does": {
+			jobs: sixHourly, backups: slices.Concat(saved("dump", -23, -17, -11, -4, 1), with(saved("dump", -5), damaged)),
+			want: "damaged [dump ok]",
 		},
 		"N63: a job that saves does not hide one that fails": {
 			jobs: both, backups: dumpStopped, agent: states{failing("dump", "command-failed", 2, 9)},
@@ -431,7 +460,8 @@ func TestEachJobIsJudgedByWhatWasSavedInTheWindow(t *testing.T) {
 			}
 			require.Equal(t, test.want, got)
 			for _, finding := range r.Findings() {
-				require.Equal(t, finding.Kind == s.State, len(finding.Sources) == 1, finding.Kind)
+				listed := finding.Kind == s.State || s.State == "damaged" && s.Cause != "" && finding.Kind == Incomplete
+				require.Equal(t, listed, len(finding.Sources) == 1, finding.Kind)
 			}
 			require.Equal(t, s.State == Unknown || r.Jobs[Unknown] > 0 || test.agentUnknown, len(r.Unread) > 0, "it says what is not known")
 		})

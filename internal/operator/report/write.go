@@ -98,23 +98,40 @@ func (r *Report) WriteText(w io.Writer, limit int) {
 	section(w, "Backups kept, by day", []string{"DAY", "BACKUPS", "SIZE"}, rows)
 }
 
-// writeJobs lists the jobs that are to blame for the incomplete and the unknown sources.
+// writeJobs lists the jobs that are to blame, unless their source's row has said all.
 func (r *Report) writeJobs(w io.Writer, limit int) {
+	writeJobsOf(w, "Jobs of incomplete and unknown sources", slices.Concat(r.Incomplete, r.Unknown), limit)
+	mixed := slices.DeleteFunc(slices.Clone(r.Missed), func(s Source) bool { return !s.HasSeveralCauses() })
+	writeJobsOf(w, "Jobs of sources that missed for several causes", mixed, limit)
+}
+
+// HasSeveralCauses reports whether a source's jobs have failed in different ways, so that its own Cause is only one of them.
+func (s Source) HasSeveralCauses() bool {
+	failed := slices.DeleteFunc(slices.Clone(s.Jobs), func(job Job) bool { return job.Cause == "" })
+	return slices.ContainsFunc(failed, func(job Job) bool { return job.Cause != failed[0].Cause })
+}
+
+func writeJobsOf(w io.Writer, title string, sources []Source, limit int) {
 	var rows [][]string
-	for _, s := range slices.Concat(r.Incomplete, r.Unknown) {
+	someUnnamed := false
+	for _, s := range sources {
 		for _, job := range s.Jobs {
-			state, last := job.State, "-"
+			state, last, size := job.State, "-", "-"
 			if job.CaughtUp {
 				state += ", caught up"
 			}
 			if job.Backup != "" {
-				last = human.Time(job.Created.Time)
+				last, size = human.Time(job.Created.Time), human.Bytes(job.LogicalBytes)
 			}
-			rows = append(rows, []string{s.Name, cmp.Or(job.Name, "-"), state, cmp.Or(job.Cause, "-"), cmp.Or(job.Backup, "none"), last})
+			someUnnamed = someUnnamed || job.Name == ""
+			rows = append(rows, []string{s.Name, cmp.Or(job.Name, "-"), state, cmp.Or(job.Cause, "-"), cmp.Or(job.Backup, "none"), last, size})
 		}
 	}
-	section(w, "Jobs of incomplete and unknown sources", []string{"SOURCE", "JOB", "STATE", "CAUSE", "NEWEST BACKUP", "CREATED"}, rows[:min(len(rows), limit)])
+	section(w, title, []string{"SOURCE", "JOB", "STATE", "CAUSE", "NEWEST BACKUP", "CREATED", "SIZE"}, rows[:min(len(rows), limit)])
 	andMore(w, len(rows)-limit)
+	if someUnnamed {
+		human.Printf(w, "For a job with no name, \"lockvault ls BACKUP\" shows what it saves, to whoever may restore it.\n")
+	}
 }
 
 func andMore(w io.Writer, more int) {
