@@ -141,7 +141,19 @@ func (ls *Lines) All() []*Line {
 // Running returns the lines from which more backups can be expected, in the order of All. Such a line has had two
 // backups, the last within RunningWindow before now, and no line that may be an edit of its job has begun since.
 func (ls *Lines) Running(now time.Time) []*Line {
-	return slices.DeleteFunc(ls.All(), func(line *Line) bool { return !line.repeats(now) || ls.isReplaced(line) })
+	return slices.DeleteFunc(ls.All(), func(line *Line) bool {
+		ends := func(later *Line) bool { return later.replaces(line) && !later.wasByHand(line, now) }
+		return !line.repeats(now) || slices.ContainsFunc(ls.all, ends)
+	})
+}
+
+// editPatience is how many of a job's gaps may pass before an edit of it has run twice.
+const editPatience = 3
+
+// wasByHand reports whether a line is a single unnamed backup that would have repeated by now, if it were an edit of a job.
+func (line *Line) wasByHand(job *Line, now time.Time) bool {
+	isLate := now.Sub(job.Last.Created) > editPatience*job.Last.Created.Sub(job.Previous)
+	return line.Job == "" && line.Previous.IsZero() && isLate
 }
 
 // repeats reports whether a line has had two backups, the last within RunningWindow before now.

@@ -48,20 +48,22 @@ func (c cron) requireStopped(last string) string {
 
 func TestCH9_ABackupByHandHidesNoStoppedJob(t *testing.T) {
 	for _, job := range []string{"files", ""} {
-		nodetest.WithSites(t, 1, func(t *testing.T, sites nodetest.TwoSites) {
-			c, folder := cron{t, sites}, t.TempDir()
-			file := filepath.Join(folder, "site.conf")
-			require.NoError(t, os.WriteFile(file, []byte("text"), 0o600))
-			var last string
-			for range 3 {
-				last = c.save(client.Paths(folder), job)
-				c.dump("db.sql")
-			}
-			c.save(client.Paths(file), "")
-			for range 6 {
-				c.dump("db.sql")
-			}
-			c.requireStopped(last)
+		t.Run("job="+job, func(t *testing.T) {
+			nodetest.WithSites(t, 1, func(t *testing.T, sites nodetest.TwoSites) {
+				c, folder := cron{t, sites}, t.TempDir()
+				file := filepath.Join(folder, "site.conf")
+				require.NoError(t, os.WriteFile(file, []byte("text"), 0o600))
+				var last string
+				for range 3 {
+					last = c.save(client.Paths(folder), job)
+					c.dump("db.sql")
+				}
+				c.save(client.Paths(file), "")
+				for range 6 {
+					c.dump("db.sql")
+				}
+				c.requireStopped(last)
+			})
 		})
 	}
 }
