@@ -78,3 +78,16 @@ func TestOnWindowsABackupOfSeveralDrivesRestoresToAFolderForEach(t *testing.T) {
 	w.OK("restore", one, `C:\Languages`, "--delete", "--yes")
 	require.Equal(t, languages, contents(t, w.Drive+"/Languages"))
 }
+
+func TestCH1_OnWindowsABackupOfSeveralDrivesObeysAnAbsoluteExclude(t *testing.T) {
+	c := e2e.StartCluster(t)
+	w := c.OnWindows(t)
+	second := t.TempDir()
+	require.NoError(t, os.Symlink(second, w.Drive+"/../dosdevices/d:"))
+	w.Restart()
+	e2e.WriteFile(t, w.Drive+"/Data/Private/diary.txt", []byte("mine"))
+	e2e.WriteFile(t, second+"/Data/Private/letter.txt", []byte("dear"))
+	saved := c.OK("ls", backUp(w, `C:\Data`, `D:\Data`, "--exclude", `C:\Data\Private`).ID)
+	require.Contains(t, saved, "letter.txt")
+	require.NotContains(t, saved, "diary.txt")
+}

@@ -18,4 +18,4 @@ Reading found more of the kind: a backup of one file, a share, a pattern for the
 
 **Cost.** A job of several drives with absolute excludes begins a new line once, as after an edit. A restore with `--exclude` that 0.8.0 began fetches again.
 
-**Tests.** `TestCH1_*` in `internal/client/restore` and `internal/client/source`. One of them draws 150 rollbacks, and compares the inode, times and bytes of all that was excluded.
+**Tests.** `TestCH1_*` in `internal/client/restore`, `internal/client/source` and `e2e/windows`. One of them draws 150 rollbacks, and compares the inode, times and bytes of all that was excluded.
