@@ -91,7 +91,7 @@ the design moves on, so it may describe code that has gone. The last column says
 | Decision | Outcome | Replaced |
 | --- | --- | --- |
 | [Comparing a job only with itself](lines.md) | A line is the backups of the same paths and filters, and its first is compared with donors. | |
-| [Choosing between a source's jobs](choosing-between-jobs.md) | No command picks a job in silence: a read names the others, and the rest exit 2. | |
+| [Choosing between a source's jobs](choosing-between-jobs.md) | No command picks a job in silence: a read names the others, and the rest exit 2. | Its rules for names, single backups and rollbacks, by [one choice](choosing-a-backup.md) |
 | [Choosing a backup in one place](choosing-a-backup.md) | One function without I/O chooses, and tests each candidate against the filter. | |
 | [Giving stored dumps their jobs](jobs-of-stored-dumps.md) | Each site reads its own manifests and logs a local command, so no protocol is needed. | |
 | [What a policy keeps and locks after an alarm](the-last-good-backup-shares-a-period.md) | The last good backup shares each period whose own backup may be bad. | |
