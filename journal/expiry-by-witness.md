@@ -45,6 +45,8 @@ Planning one source under `--daily 35 --monthly 12` took this long, in one run e
 - **That marks worked out from sizes could replace the recorded ones.** A small first backup of a month would then lose its place once the data had tripled. The planner keeps what either view keeps.
 - **That each name should count its own periods,** as a series does. A renamed job would then keep 35 dailies for ever. A name has a place only in the periods that its series still keeps.
 - **That a mark on the next backup could carry a shrunk one's protection.** The shrunk one may be erased before there is a next. The mark goes on the protected backup.
+- **That a size worked out by the planner stays worked out.** The first version kept a nightly backup because a weekly one was under half its size, and then let the weekly one expire.
+  Likewise it weighed a job against its own last dump only while the other job's dump between them was listed. Each inference now keeps what it rests on.
 
 ## What it leaves
 - A named folder that was emptied on a night when the last backup could not be read makes that backup doubtful. That protects for 30 days, and not for good.

@@ -22,14 +22,20 @@ func withFlawsBySize(backups []Backup) []Backup {
 		return backups
 	}
 	marked := slices.Clone(backups)
-	before, lastJobs := map[string]Backup{}, map[string]string{}
+	shared, hasFullSized := sharedLines(backups), map[string]bool{}
+	for _, b := range backups {
+		hasFullSized[b.jobName()] = hasFullSized[b.jobName()] || !b.Shrunk
+	}
+	before := map[string]Backup{}
 	for i, b := range backups {
-		line, job := b.lineName(), b.jobName()
-		full, known := before[job]
-		if known && (b.Unweighed || b.Redacted || lastJobs[line] != b.Job) {
-			marked[i].Shrunk = b.Shrunk || b.hasShrunkFrom(full)
+		job, isShared := b.jobName(), shared[b.lineName()]
+		if isShared && !hasFullSized[job] { // its job is just smaller than the other, so the mark says nothing
+			marked[i].Shrunk = false
 		}
-		if lastJobs[line] = b.Job; !marked[i].Shrunk && !b.Emptied {
+		if full, known := before[job]; known && (b.Unweighed || b.Redacted || isShared) && b.hasShrunkFrom(full) {
+			marked[i].Shrunk = true
+		}
+		if !marked[i].Shrunk && !b.Emptied {
 			before[job] = b
 		}
 	}
@@ -42,6 +48,19 @@ func withFlawsBySize(backups []Backup) []Backup {
 		}
 	}
 	return marked
+}
+
+// sharedLines finds the lines that have backups of several jobs, each of which was weighed against whichever came before it.
+func sharedLines(backups []Backup) map[string]bool {
+	shared, jobs := map[string]bool{}, map[string]string{}
+	for _, b := range backups {
+		line := b.lineName()
+		if job, known := jobs[line]; known && job != b.Job {
+			shared[line] = true
+		}
+		jobs[line] = b.Job
+	}
+	return shared
 }
 
 // spareBySize keeps and locks what the rules would if the unweighed backups had their marks, and the emptied copies were gone.
@@ -68,15 +87,22 @@ func (p *Planner) spareBySize(source string, backups []Backup, fates []Fate) {
 
 // spareFullSized keeps each job's last full-sized backup for ShrinkWindow, if that job's next one has shrunk, or if
 // another job that could replace it has saved under half as much. That one's own last backup may have been as small.
+// The first such backup stays as long, since nothing else shows why.
 func spareFullSized(backups []Backup, fates []Fate) {
 	lastOf := map[uint32][]int{} // by series
+	shown := map[int]bool{}
 	for i, b := range backups {
 		last := lastOf[b.Series]
 		for _, at := range last {
 			full := backups[at]
 			isOwn := b.sameJob(full)
-			if isOwn && b.Shrunk || !isOwn && b.covers(full) && UnderHalf(b.Bytes, full.Bytes) {
-				fates[at].Age = max(fates[at].Age, ShrinkWindow)
+			showsLoss := isOwn && b.Shrunk || !isOwn && b.covers(full) && UnderHalf(b.Bytes, full.Bytes)
+			if !showsLoss {
+				continue
+			}
+			fates[at].Age = max(fates[at].Age, ShrinkWindow)
+			if !shown[at] && b.counts() {
+				fates[i].Age, shown[at] = max(fates[i].Age, ShrinkWindow-max(b.Created.Sub(full.Created), 0)), true
 			}
 		}
 		if b.counts() && !b.Shrunk {

@@ -52,6 +52,7 @@ func TestEX2_ALossThatOnlyAnotherLineHasSeenKeepsTheBackupBeforeIt(t *testing.T)
 	backups[1].Filters, backups[1].Omits, backups[1].Bytes = Omissions{7}, Omissions{7}, 9000
 	for i, fate := range fatesOf(t, backups, rules("UTC")) {
 		require.Equal(t, i == 1, fate.Age == ShrinkWindow, i)
+		require.Equal(t, i == 1 || i == 2, fate.Age > day, "backup %d, of which the third shows the loss", i)
 	}
 }
 
@@ -69,10 +70,16 @@ func TestEX3_AJobThatIsRenamedLeavesOneBackupBehind(t *testing.T) {
 	require.Equal(t, []int{0}, locked(t, backups, locking(rules("UTC"), Monthly)))
 }
 
-func TestEX3_ASmallJobsDumpThatIsCutOffIsWeighedAgainstItsOwn(t *testing.T) {
-	backups := chained(6, func(i int, b *Backup) { b.Job = []string{"orders", "wiki"}[i%2] })
-	backups[1].Bytes, backups[3].Bytes, backups[5].Bytes = 1900, 900, 900
-	require.Contains(t, kept(t, backups, rules("UTC")), 1)
+func TestEX3_ADumpThatIsCutOffIsWeighedAgainstItsOwnJobs(t *testing.T) {
+	for name, c := range map[string]struct {
+		whole, cut uint64
+		marked     bool
+	}{"the larger job": {1900, 900, false}, "the smaller job, which is always marked": {400, 10, true}} {
+		backups := chained(4, func(_ int, b *Backup) { b.Job, b.Bytes, b.Shrunk = "wiki", c.cut, c.marked })
+		backups[0].Bytes = c.whole // the other job's backup after it has expired
+		backups[2].Job, backups[2].Bytes, backups[2].Shrunk = "orders", 1000, false
+		require.Contains(t, kept(t, backups, rules("UTC")), 0, name)
+	}
 }
 
 func TestEX4_ADatedBackupIsWeighedAgainstTheOneBeforeIt(t *testing.T) {

@@ -14,16 +14,33 @@ import (
 
 // BaselinesToMark returns the backups that a shrunk one protects, and that have no mark of their own yet.
 func (b *Backup) BaselinesToMark(r rsm.Reader) (unmarked []*Backup) {
-	if b.GetShrunkFrom() == nil {
+	if b == nil || b.Independent || b.Series == 0 {
 		return nil
 	}
-	for _, base := range []*Backup{Successor(r, vault.BackupID(b.ShrunkFrom.Id)), b.lastFullSized(r)} {
+	bases := []*Backup{b.halvedOtherLine(r)}
+	if b.ShrunkFrom != nil {
+		bases = append(bases, Successor(r, vault.BackupID(b.ShrunkFrom.Id)), b.lastFullSized(r))
+	}
+	for _, base := range bases {
 		isKnown := func(other *Backup) bool { return other.ID() == base.ID() }
 		if base.GetTracked() && !base.Suspect && base.age(r, Now(r)) <= policy.ShrinkWindow && !slices.ContainsFunc(unmarked, isKnown) {
 			unmarked = append(unmarked, base)
 		}
 	}
 	return unmarked
+}
+
+// halvedOtherLine returns the series' backup just before b, if that is of a line which b could replace, and over twice its size.
+// b has no mark for that, since it was weighed only within its own line.
+func (b *Backup) halvedOtherLine(r rsm.Reader) *Backup {
+	last := committedBefore(r, b.Kin().AnyFilters(), b)
+	if last == nil || last.Job != b.Job || last.Line().Same(b.Line()) || !last.LeavesOutAll(b.Filters) {
+		return nil
+	}
+	if !policy.UnderHalf(b.LogicalBytes, last.LogicalBytes) {
+		return nil
+	}
+	return last
 }
 
 // lastFullSized returns the last backup of b's job before it that has not shrunk, and that is the policies' to keep. It may be nil.

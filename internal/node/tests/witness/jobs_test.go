@@ -64,6 +64,24 @@ func TestEX2_AFullJobEndsNoProtectionOfTheBackupBeforeALoss(t *testing.T) {
 	})
 }
 
+func TestEX2_TheProtectionOutlastsTheFullJobsBackupThatShowedTheLoss(t *testing.T) {
+	atBothLevels(t, noPeriods(), func(t *testing.T, w ward) {
+		w.write("site", 1000)
+		srv := client.Paths(w.top)
+		w.save(srv, full)
+		w.write("scan", 9000)
+		good := w.save(srv, without("*.iso"))
+		w.remove("scan")
+		small := w.save(srv, full)
+		w.write("new", 9001)
+		w.save(srv, full)
+		require.Subset(t, w.left(), ids{good, small})
+		require.NoError(t, w.Erase(small))
+		w.save(srv, full)
+		require.Contains(t, w.left(), good)
+	})
+}
+
 func TestEX2_TheLastWholeBackupOutlastsTheShrunkOne(t *testing.T) {
 	for name, c := range map[string]struct {
 		site string
