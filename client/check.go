@@ -18,6 +18,8 @@ type SiteCheck struct {
 	Damaged uint64
 	// Damage describes the damaged backups, up to 1,000 for each cell.
 	Damage []Damage
+	// NodesLeftOut were down, or did not answer for some of their shards. Those have not been checked.
+	NodesLeftOut []string
 	// Err says why the site could not be checked in full.
 	Err error
 }
@@ -65,6 +67,7 @@ func (c *Client) checkSite(ctx context.Context, s vault.Site, cells int, readDat
 	}
 	found.Err = group.Wait()
 	for _, reply := range replies {
+		found.NodesLeftOut = append(found.NodesLeftOut, reply.GetNodesLeftOut()...)
 		found.Backups += reply.GetBackups()
 		found.Damaged += reply.GetDamagedBackups()
 		for _, d := range reply.GetDamage() {
@@ -76,5 +79,7 @@ func (c *Client) checkSite(ctx context.Context, s vault.Site, cells int, readDat
 			found.Damage = append(found.Damage, damage)
 		}
 	}
+	slices.Sort(found.NodesLeftOut)
+	found.NodesLeftOut = slices.Compact(found.NodesLeftOut)
 	return found
 }

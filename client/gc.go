@@ -23,6 +23,8 @@ type Cleanup struct {
 	PutOff uint64
 	// PutOffFor is how much longer that takes.
 	PutOffFor time.Duration
+	// NodesLeftOut did not answer. Each wipes its part after it returns.
+	NodesLeftOut []string
 }
 
 // GC is CleanUp for a caller that only wants to know what was freed.
@@ -51,7 +53,9 @@ func (c *Client) CleanUp(ctx context.Context) (_ *Cleanup, failure error) {
 	for s, chunks := range reply.ReclaimedChunks {
 		sites[s] = Reclaimed{Site: c.cluster.Map().Sites[s].Name, Chunks: chunks}
 	}
-	return &Cleanup{Sites: sites, PutOff: reply.PutOff, PutOffFor: time.Duration(reply.PutOffFor)}, nil
+	return &Cleanup{
+		Sites: sites, PutOff: reply.PutOff, PutOffFor: time.Duration(reply.PutOffFor), NodesLeftOut: reply.NodesLeftOut,
+	}, nil
 }
 
 // StartGC starts the work of GC, and does not wait for it.

@@ -45,6 +45,13 @@ func (c *Client) WaitHealthy(ctx context.Context, patience time.Duration) (failu
 	return health.Wait(ctx, patience, func(s *Status) bool { return s != nil && s.Healthy }, c.statusRoutes()...)
 }
 
+// HealthyStatus is WaitHealthy with the answer that it goes by: the error is nil just if that is healthy. When patience
+// runs out it returns the last answer too, unless no node gave one.
+func (c *Client) HealthyStatus(ctx context.Context, patience time.Duration) (_ *Status, failure error) {
+	defer giveKind(&failure)
+	return health.AwaitHealthy(ctx, patience, c.statusRoutes()...)
+}
+
 // statusRoutes returns a way into each site that does not hang on any one cell.
 func (c *Client) statusRoutes() (sites []wire.Caller) {
 	last := vault.CellID(len(c.cluster.Map().Cells) - 1)

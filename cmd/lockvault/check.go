@@ -43,13 +43,13 @@ Exits 1 if it finds damage, and 5 if a site cannot be checked. Use --site to che
 			if err != nil {
 				return err
 			}
-			var checks []client.SiteCheck
-			leftOut, err := nodesLeftOut(cmd.Context(), c, func() (err error) {
-				checks, err = c.Check(cmd.Context(), readData)
-				return err
-			})
+			checks, err := c.Check(cmd.Context(), readData)
 			if err != nil {
 				return err
+			}
+			leftOut := []string{}
+			for _, check := range checks {
+				leftOut = append(leftOut, check.NodesLeftOut...)
 			}
 			sites := describeChecks(checks)
 			if err := a.print(map[string]any{"sites": sites, "nodes_left_out": leftOut}, func(w io.Writer) {

@@ -28,12 +28,8 @@ With --wait it says how many backups that has put off.`,
 				return err
 			}
 			done := &client.Cleanup{Sites: []client.Reclaimed{}}
-			leftOut := []string{}
 			if wait {
-				leftOut, err = nodesLeftOut(cmd.Context(), c, func() (err error) {
-					done, err = c.CleanUp(cmd.Context())
-					return err
-				})
+				done, err = c.CleanUp(cmd.Context())
 			} else {
 				err = c.StartGC(cmd.Context())
 			}
@@ -42,7 +38,7 @@ With --wait it says how many backups that has put off.`,
 			}
 			out := map[string]any{
 				"finished": wait, "sites": done.Sites, "put_off": done.PutOff, "put_off_seconds": done.PutOffFor.Seconds(),
-				"nodes_left_out": leftOut,
+				"nodes_left_out": append([]string{}, done.NodesLeftOut...),
 			}
 			return a.print(out, func(w io.Writer) {
 				if !wait {
@@ -51,7 +47,7 @@ With --wait it says how many backups that has put off.`,
 				for _, s := range done.Sites {
 					human.Printf(w, "Reclaimed %s at %s.\n", human.Count(s.Chunks, "chunk"), human.Name(s.Site))
 				}
-				printLeftOut(w, leftOut, "Each wipes its part after it returns.")
+				printLeftOut(w, done.NodesLeftOut, "Each wipes its part after it returns.")
 				if done.PutOff > 0 {
 					human.Printf(w, "Put off the expiry of %s for another %s, since the sites have lately been out of touch. "+
 						"Repeat any hold or lock that was refused meanwhile.\n",

@@ -2,7 +2,6 @@ package main
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lockvault/lockvault/client"
-	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/human"
 )
 
@@ -35,16 +33,15 @@ reach each other and all data is at full redundancy, and exits 5 if time runs ou
 			if err != nil {
 				return err
 			}
+			var status *client.Status
 			var unhealthy error
 			if command.Flags().Changed("wait-healthy") {
-				unhealthy = c.WaitHealthy(command.Context(), time.Duration(patience))
-				if unhealthy != nil && !errors.Is(unhealthy, vault.Unavailable) {
-					return unhealthy
-				}
+				status, unhealthy = c.HealthyStatus(command.Context(), time.Duration(patience))
+			} else {
+				status, unhealthy = c.Status(command.Context())
 			}
-			status, err := c.Status(command.Context())
-			if err != nil {
-				return err
+			if status == nil {
+				return unhealthy
 			}
 			if err := a.print(status, func(w io.Writer) { writeStatus(w, status) }); err != nil {
 				return err

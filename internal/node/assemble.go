@@ -475,6 +475,7 @@ func (n *node) openGateway() error {
 		Server: twinChecked{n}, Log: n.cell, Keys: n.keys, Names: door.Names, Lister: n.twin.Lister, MapVersion: func() uint64 { return n.peers.Map().Version },
 	})
 	check.Register(check.Config{
+		Peers:  n.gated,
 		Server: twinChecked{n}, Log: n.rebuild.Settled(), Logger: n.logger, Packs: n.packs, Repair: n.repair,
 		Codec: chunk.NewCodec(n.config.DedupSecret), Manifest: door.Manifest, Chunks: door.Chunks(packs.Background), ScrubKeys: n.keys.ScrubCell,
 		Clock: &n.clock, Pace: n.host.CheckPace, Level: func() vault.Level { return n.peers.Map().Level() },

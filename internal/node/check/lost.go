@@ -11,6 +11,7 @@ import (
 	"github.com/lockvault/lockvault/internal/formats/tree"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/stores/packs"
+	"github.com/lockvault/lockvault/internal/stores/repair"
 )
 
 // repairPatience is how long a check waits for repairs before it gives up as Unavailable.
@@ -18,17 +19,18 @@ const repairPatience = 30 * time.Second
 
 var errUnderRepair = vault.Errorf(vault.Unavailable, "packs are being repaired, or wait for the other site")
 
-// verify is Repair.Verify, but waits until a repair has brought back, or given up on, what the site
+// verify is Repair.Inspect, but waits until a repair has brought back, or given up on, what the site
 // lacks. A backup must not be marked damaged for chunks that are on their way.
-func (s *service) verify(ctx context.Context, b *batch, how depth) (lost, suspect refset.Set, err error) {
+func (s *service) verify(ctx context.Context, b *batch, how depth) (found repair.Verified, err error) {
 	readData := how == data
 	if how == directory {
-		lost, suspect, err = s.Repair.LookUp(ctx, b.refs)
+		found, err = s.Repair.LookUp(ctx, b.refs)
 	} else {
-		lost, suspect, err = s.Repair.Verify(ctx, b.refs, readData)
+		found, err = s.Repair.Inspect(ctx, b.refs, readData)
 	}
+	lost := found.Lost
 	if err != nil || len(lost) == 0 {
-		return lost, suspect, err
+		return found, err
 	}
 	err = pace.Retry(ctx, repairPatience, func() error {
 		// No repair looks at chunks that the directory does not keep.
@@ -41,14 +43,15 @@ func (s *service) verify(ctx context.Context, b *batch, how depth) (lost, suspec
 		if err := s.Repair.Account(ctx, lost); err != nil {
 			return err
 		}
-		still, _, err := s.Repair.Verify(ctx, lost, readData)
+		again, err := s.Repair.Inspect(ctx, lost, readData)
 		if err != nil {
 			return err
 		}
-		lost = still
-		return s.goneForGood(ctx, lost.Without(suspect))
+		lost, found.Unheard = again.Lost, append(found.Unheard, again.Unheard...)
+		return s.goneForGood(ctx, lost.Without(found.Suspect))
 	})
-	return lost, suspect, err
+	found.Lost = lost
+	return found, err
 }
 
 // goneForGood asks for the chunks as a client would, which fails while a repair is due.

@@ -685,8 +685,10 @@ type Survey struct {
 	ReleasedLeftovers uint64 `protobuf:"varint,11,opt,name=released_leftovers,json=releasedLeftovers,proto3" json:"released_leftovers,omitempty"`
 	SpaceIsLow        bool   `protobuf:"varint,12,opt,name=space_is_low,json=spaceIsLow,proto3" json:"space_is_low,omitempty"`
 	// Only after an expiry, as in a GCReply.
-	PutOff        uint64 `protobuf:"varint,230,opt,name=put_off,json=putOff,proto3" json:"put_off,omitempty"`
-	PutOffFor     int64  `protobuf:"varint,231,opt,name=put_off_for,json=putOffFor,proto3" json:"put_off_for,omitempty"`
+	PutOff    uint64 `protobuf:"varint,230,opt,name=put_off,json=putOff,proto3" json:"put_off,omitempty"`
+	PutOffFor int64  `protobuf:"varint,231,opt,name=put_off_for,json=putOffFor,proto3" json:"put_off_for,omitempty"`
+	// Only after a compaction: the nodes that it did not reach.
+	LeftOut       []uint32 `protobuf:"varint,10000,rep,packed,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -775,6 +777,13 @@ func (x *Survey) GetPutOffFor() int64 {
 		return x.PutOffFor
 	}
 	return 0
+}
+
+func (x *Survey) GetLeftOut() []uint32 {
+	if x != nil {
+		return x.LeftOut
+	}
+	return nil
 }
 
 // ReleaseRequest gives up the leftovers of the sources that match a pattern.
@@ -916,7 +925,7 @@ const file_internal_node_cleanup_cleanup_proto_rawDesc = "" +
 	"\x04none\x18\x06 \x01(\bR\x04none\x12\x1d\n" +
 	"\n" +
 	"any_erased\x18\a \x01(\bR\tanyErased\x12\x19\n" +
-	"\aerasing\x18\xf0\x01 \x01(\bR\aerasing\"\x95\x02\n" +
+	"\aerasing\x18\xf0\x01 \x01(\bR\aerasing\"\xb1\x02\n" +
 	"\x06Survey\x12\x18\n" +
 	"\achanges\x18\x01 \x01(\x04R\achanges\x12\x1c\n" +
 	"\tunsettled\x18\x02 \x01(\bR\tunsettled\x12)\n" +
@@ -927,7 +936,8 @@ const file_internal_node_cleanup_cleanup_proto_rawDesc = "" +
 	"\fspace_is_low\x18\f \x01(\bR\n" +
 	"spaceIsLow\x12\x18\n" +
 	"\aput_off\x18\xe6\x01 \x01(\x04R\x06putOff\x12\x1f\n" +
-	"\vput_off_for\x18\xe7\x01 \x01(\x03R\tputOffFor\"*\n" +
+	"\vput_off_for\x18\xe7\x01 \x01(\x03R\tputOffFor\x12\x1a\n" +
+	"\bleft_out\x18\x90N \x03(\rR\aleftOut\"*\n" +
 	"\x0eReleaseRequest\x12\x18\n" +
 	"\asources\x18\x01 \x03(\tR\asources\"\a\n" +
 	"\x05EmptyB6Z4github.com/lockvault/lockvault/internal/node/cleanupb\x06proto3"

@@ -3,6 +3,7 @@ package cleanup
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -57,16 +58,20 @@ func (s *Service) collect(ctx context.Context) (*api.GCReply, error) {
 		ReclaimedChunks: make([]uint64, vault.Sites),
 		PutOff:          before[0].PutOff + before[1].PutOff, PutOffFor: max(before[0].PutOffFor, before[1].PutOffFor),
 	}
-	return reply, eachSite(ctx, func(ctx context.Context, at vault.Site) error {
+	var leftOut [vault.Sites][]uint32
+	err = eachSite(ctx, func(ctx context.Context, at vault.Site) error {
 		if err := s.Cycles(ctx, at, CyclesToReclaim); err != nil {
 			return err
 		}
 		after, err := s.compactSite(ctx, at, before[at].SpaceIsLow)
 		if err == nil {
 			reply.ReclaimedChunks[at] = after.ReclaimedChunks - before[at].ReclaimedChunks
+			leftOut[at] = after.LeftOut
 		}
 		return err
 	})
+	reply.NodesLeftOut = s.Peers.Map().NamesOf(slices.Concat(leftOut[:]...))
+	return reply, err
 }
 
 // compactSite has every cell take its dead bytes off its disks. Their nodes may share hosts with those that clients
@@ -122,6 +127,7 @@ func (s *Service) surveySite(
 			sum.Leftovers, sum.ReleasedLeftovers = sum.Leftovers+survey.Leftovers, sum.ReleasedLeftovers+survey.ReleasedLeftovers
 			sum.SpaceIsLow = sum.SpaceIsLow || survey.SpaceIsLow
 			sum.ReclaimedChunks += survey.ReclaimedChunks
+			sum.LeftOut = append(sum.LeftOut, survey.LeftOut...)
 			sum.PutOff, sum.PutOffFor = sum.PutOff+survey.PutOff, max(sum.PutOffFor, survey.PutOffFor)
 			return nil
 		})
@@ -148,6 +154,19 @@ func (s *Service) serveExpire(ctx context.Context, _ *vault.Identity, _ *Empty) 
 	return survey, nil
 }
 
+func (s *Service) serveCompact(ctx context.Context, _ *vault.Identity, _ *Empty) (*Survey, error) {
+	if err := s.Log.Barrier(ctx); err != nil {
+		return nil, err
+	}
+	leftOut, err := s.Packs.CompactNodes(ctx)
+	if err != nil {
+		return nil, err
+	}
+	survey := s.survey()
+	survey.LeftOut = leftOut
+	return survey, nil
+}
+
 // neverHadBackups is true of a cell that only stores packs.
 func (s *Service) neverHadBackups() bool {
 	var backups, removed uint64
@@ -155,17 +174,11 @@ func (s *Service) neverHadBackups() bool {
 	return s.Peers.Map().Cells[s.Peers.Self().Cell].Joining && backups+removed == 0 && s.countLeftovers().Uploads == 0
 }
 
-// handleThenSurvey answers a method by doing work on an up-to-date replica.
-func (s *Service) handleThenSurvey(method wire.Method[Empty, Survey], work func(context.Context) error) {
-	method.Handle(s.Server, func(ctx context.Context, _ *vault.Identity, _ *Empty) (*Survey, error) {
-		if err := s.Log.Barrier(ctx); err != nil {
-			return nil, err
-		}
-		if err := work(ctx); err != nil {
-			return nil, err
-		}
-		return s.survey(), nil
-	})
+func (s *Service) serveSurvey(ctx context.Context, _ *vault.Identity, _ *Empty) (*Survey, error) {
+	if err := s.Log.Barrier(ctx); err != nil {
+		return nil, err
+	}
+	return s.survey(), nil
 }
 
 func eachSite(ctx context.Context, call func(context.Context, vault.Site) error) error {

@@ -29,10 +29,10 @@ func (s *Service) register() {
 		return t.marker.page(ctx, t.ctx, request)
 	})
 	savedMethod.Handle(s.Server, s.shelf.serve)
-	s.handleThenSurvey(surveyMethod, func(context.Context) error { return nil })
+	surveyMethod.Handle(s.Server, s.serveSurvey)
 	expireMethod.Handle(s.Server, s.serveExpire)
 	releaseMethod.Handle(s.Server, s.serveRelease)
-	s.handleThenSurvey(compactMethod, s.Packs.Compact)
+	compactMethod.Handle(s.Server, s.serveCompact)
 	api.GC.Handle(s.Server, s.gc)
 }
 

@@ -45,7 +45,7 @@ type Config struct {
 	}
 	// Packs takes this cell's reclaimed chunks out of the index and off the disks.
 	Packs interface {
-		Compact(context.Context) error
+		CompactNodes(context.Context) (leftOut []uint32, _ error)
 		AnnounceDuplicates(context.Context) error
 	}
 	// Clients is the node's meter. Without one, compaction never gives way.

@@ -59,7 +59,10 @@ func (c *cellRig) ExpireDue(context.Context) (retention.PutOff, error) {
 	c.expired.Add(1)
 	return retention.PutOff{}, nil
 }
-func (c *cellRig) Compact(context.Context) error { c.compacted.Add(1); return nil }
+func (c *cellRig) CompactNodes(context.Context) ([]uint32, error) {
+	c.compacted.Add(1)
+	return nil, nil
+}
 
 func (c *cellRig) AnnounceDuplicates(context.Context) error { return nil }
 

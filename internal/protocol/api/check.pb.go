@@ -72,7 +72,9 @@ type CheckReply struct {
 	Backups        uint64                 `protobuf:"varint,1,opt,name=backups,proto3" json:"backups,omitempty"`
 	DamagedBackups uint64                 `protobuf:"varint,2,opt,name=damaged_backups,json=damagedBackups,proto3" json:"damaged_backups,omitempty"`
 	// The first of the damaged ones.
-	Damage        []*Damage `protobuf:"bytes,3,rep,name=damage,proto3" json:"damage,omitempty"`
+	Damage []*Damage `protobuf:"bytes,3,rep,name=damage,proto3" json:"damage,omitempty"`
+	// The nodes that were down, or did not answer for some of their shards.
+	NodesLeftOut  []string `protobuf:"bytes,10000,rep,name=nodes_left_out,json=nodesLeftOut,proto3" json:"nodes_left_out,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -124,6 +126,13 @@ func (x *CheckReply) GetDamagedBackups() uint64 {
 func (x *CheckReply) GetDamage() []*Damage {
 	if x != nil {
 		return x.Damage
+	}
+	return nil
+}
+
+func (x *CheckReply) GetNodesLeftOut() []string {
+	if x != nil {
+		return x.NodesLeftOut
 	}
 	return nil
 }
@@ -212,12 +221,13 @@ const file_internal_protocol_api_check_proto_rawDesc = "" +
 	"\n" +
 	"!internal/protocol/api/check.proto\x12\rlockvault.api\"+\n" +
 	"\fCheckRequest\x12\x1b\n" +
-	"\tread_data\x18\x01 \x01(\bR\breadData\"~\n" +
+	"\tread_data\x18\x01 \x01(\bR\breadData\"\xa5\x01\n" +
 	"\n" +
 	"CheckReply\x12\x18\n" +
 	"\abackups\x18\x01 \x01(\x04R\abackups\x12'\n" +
 	"\x0fdamaged_backups\x18\x02 \x01(\x04R\x0edamagedBackups\x12-\n" +
-	"\x06damage\x18\x03 \x03(\v2\x15.lockvault.api.DamageR\x06damage\"~\n" +
+	"\x06damage\x18\x03 \x03(\v2\x15.lockvault.api.DamageR\x06damage\x12%\n" +
+	"\x0enodes_left_out\x18\x90N \x03(\tR\fnodesLeftOut\"~\n" +
 	"\x06Damage\x12\x16\n" +
 	"\x06backup\x18\x01 \x01(\fR\x06backup\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12\x18\n" +

@@ -71,8 +71,10 @@ type GCReply struct {
 	// For each site, the chunks that it reclaimed during the call. Empty without wait.
 	ReclaimedChunks []uint64 `protobuf:"varint,1,rep,packed,name=reclaimed_chunks,json=reclaimedChunks,proto3" json:"reclaimed_chunks,omitempty"`
 	// How many backups were due and did not expire, since the sites have lately been apart, and the longest wait in nanoseconds.
-	PutOff        uint64 `protobuf:"varint,230,opt,name=put_off,json=putOff,proto3" json:"put_off,omitempty"`
-	PutOffFor     int64  `protobuf:"varint,231,opt,name=put_off_for,json=putOffFor,proto3" json:"put_off_for,omitempty"`
+	PutOff    uint64 `protobuf:"varint,230,opt,name=put_off,json=putOff,proto3" json:"put_off,omitempty"`
+	PutOffFor int64  `protobuf:"varint,231,opt,name=put_off_for,json=putOffFor,proto3" json:"put_off_for,omitempty"`
+	// The nodes that did not answer, and wipe their part when they return.
+	NodesLeftOut  []string `protobuf:"bytes,10000,rep,name=nodes_left_out,json=nodesLeftOut,proto3" json:"nodes_left_out,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -128,17 +130,25 @@ func (x *GCReply) GetPutOffFor() int64 {
 	return 0
 }
 
+func (x *GCReply) GetNodesLeftOut() []string {
+	if x != nil {
+		return x.NodesLeftOut
+	}
+	return nil
+}
+
 var File_internal_protocol_api_gc_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_gc_proto_rawDesc = "" +
 	"\n" +
 	"\x1einternal/protocol/api/gc.proto\x12\rlockvault.api\"\x1f\n" +
 	"\tGCRequest\x12\x12\n" +
-	"\x04wait\x18\x01 \x01(\bR\x04wait\"o\n" +
+	"\x04wait\x18\x01 \x01(\bR\x04wait\"\x96\x01\n" +
 	"\aGCReply\x12)\n" +
 	"\x10reclaimed_chunks\x18\x01 \x03(\x04R\x0freclaimedChunks\x12\x18\n" +
 	"\aput_off\x18\xe6\x01 \x01(\x04R\x06putOff\x12\x1f\n" +
-	"\vput_off_for\x18\xe7\x01 \x01(\x03R\tputOffForB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
+	"\vput_off_for\x18\xe7\x01 \x01(\x03R\tputOffFor\x12%\n" +
+	"\x0enodes_left_out\x18\x90N \x03(\tR\fnodesLeftOutB6Z4github.com/lockvault/lockvault/internal/protocol/apib\x06proto3"
 
 var (
 	file_internal_protocol_api_gc_proto_rawDescOnce sync.Once

@@ -70,7 +70,9 @@ type NodeReport struct {
 	// Nodes that were replaced have replaced this side in turn, and run on as a second cluster (level 3).
 	Rival bool `protobuf:"varint,921,opt,name=rival,proto3" json:"rival,omitempty"`
 	// Not 0 if it may be on the wrong disk. Each such disk has its own number.
-	Doubt         uint64 `protobuf:"varint,10000,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	Doubt uint64 `protobuf:"varint,10000,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	// Its disk is too full even for the pack of a redaction, which may use some of the headroom.
+	NoUrgentRoom  bool `protobuf:"varint,10001,opt,name=no_urgent_room,json=noUrgentRoom,proto3" json:"no_urgent_room,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -320,6 +322,13 @@ func (x *NodeReport) GetDoubt() uint64 {
 		return x.Doubt
 	}
 	return 0
+}
+
+func (x *NodeReport) GetNoUrgentRoom() bool {
+	if x != nil {
+		return x.NoUrgentRoom
+	}
+	return false
 }
 
 // CellReport is a leader's account of its cell.
@@ -621,7 +630,7 @@ var File_internal_protocol_api_status_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_status_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/protocol/api/status.proto\x12\rlockvault.api\x1a#internal/protocol/api/restore.proto\"\xe1\a\n" +
+	"\"internal/protocol/api/status.proto\x12\rlockvault.api\x1a#internal/protocol/api/restore.proto\"\x88\b\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
@@ -664,7 +673,8 @@ const file_internal_protocol_api_status_proto_rawDesc = "" +
 	"\n" +
 	"took_alone\x18\x98\a \x01(\bR\ttookAlone\x12\x15\n" +
 	"\x05rival\x18\x99\a \x01(\bR\x05rival\x12\x15\n" +
-	"\x05doubt\x18\x90N \x01(\x04R\x05doubt\"\xcc\b\n" +
+	"\x05doubt\x18\x90N \x01(\x04R\x05doubt\x12%\n" +
+	"\x0eno_urgent_room\x18\x91N \x01(\bR\fnoUrgentRoom\"\xcc\b\n" +
 	"\n" +
 	"CellReport\x12\x18\n" +
 	"\abackups\x18\x01 \x01(\x04R\abackups\x12!\n" +

@@ -170,6 +170,9 @@ func (j *judge) works() string {
 		if j.erasuresWait {
 			return restores + " New backups are refused for lack of room. Locks work." + erasuresWait
 		}
+		if j.redactionsWait {
+			return restores + " New backups are refused for lack of room, and redactions may be. Locks and erasures work."
+		}
 		return restores + " New backups are refused for lack of room. Locks, erasures and redactions work."
 	}
 	return restores + " New backups, locks and erasures may be refused."

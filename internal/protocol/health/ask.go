@@ -195,8 +195,36 @@ func Wait(ctx context.Context, patience time.Duration, done func(*Cluster) bool,
 			if cluster != nil && len(cluster.Problems) > 0 {
 				err = errors.New(cluster.Problems[0])
 			}
-			return vault.Errorf(vault.Unavailable, "the cluster is not healthy after %v: %v", patience, err)
+			return errNotHealthy(patience, err)
 		}
 		pace.Sleep(ctx, min(max(pause, time.Since(asked)), left))
+	}
+}
+
+func errNotHealthy(patience time.Duration, why error) error {
+	return vault.Errorf(vault.Unavailable, "the cluster is not healthy after %v: %v", patience, why)
+}
+
+// AwaitHealthy returns the first full answer that is healthy. If patience runs out, it returns the last with an error.
+// Wait's answers are quick ones, and the cluster may have changed since, so only the full one counts.
+func AwaitHealthy(ctx context.Context, patience time.Duration, sites ...wire.Caller) (*Cluster, error) {
+	isHealthy := func(c *Cluster) bool { return c != nil && c.Healthy }
+	for end := time.Now().Add(patience); ; {
+		if err := Wait(ctx, time.Until(end), isHealthy, sites...); err != nil && !errors.Is(err, vault.Unavailable) {
+			return nil, err
+		}
+		cluster, err := Ask(ctx, new(api.StatusRequest), sites...)
+		switch {
+		case isHealthy(cluster):
+			return cluster, nil
+		case err != nil && !vault.Transient(err):
+			return nil, err
+		case time.Now().Before(end):
+			pace.Sleep(ctx, firstPause)
+		case err != nil:
+			return nil, err
+		default:
+			return cluster, errNotHealthy(patience, errors.New(cluster.Problems[0]))
+		}
 	}
 }

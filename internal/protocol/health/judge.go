@@ -24,21 +24,22 @@ const (
 
 type judge struct {
 	Cluster
-	trueTime     int64 // Unix milliseconds
-	clockSlack   time.Duration
-	cutOff       bool // some cell does not reach its twin
-	linked       bool // some node reaches the other site, and no cell is cut off from a twin that runs
-	unwritable   bool // some node's disk fails its writes
-	unmarked     bool // some node cannot write its high-water mark
-	oldDisks     bool // some cell is closed until it gets its right disks, its twin or an operator's word
-	rival        bool // replaced nodes run on as a second cluster
-	erasuresWait bool // some cell with backups has too many nodes down or unmarked to destroy a key
-	nodeProblems []string
-	parted       []string     // the sites whose cells do not all reach each other
-	roomy        map[int]int  // at how many sites each cell has room
-	readable     map[int]bool // the cells whose data some site can read
-	checked      map[int]bool // those of them which that site knows to have all that backups need
-	lacksNodes   map[int]bool // the cells that have a node down, at either site
+	trueTime       int64 // Unix milliseconds
+	clockSlack     time.Duration
+	cutOff         bool // some cell does not reach its twin
+	linked         bool // some node reaches the other site, and no cell is cut off from a twin that runs
+	unwritable     bool // some node's disk fails its writes
+	unmarked       bool // some node cannot write its high-water mark
+	oldDisks       bool // some cell is closed until it gets its right disks, its twin or an operator's word
+	rival          bool // replaced nodes run on as a second cluster
+	erasuresWait   bool // some cell with backups has too many nodes down or unmarked to destroy a key
+	redactionsWait bool // some cell has too few nodes with room for a redaction's pack
+	nodeProblems   []string
+	parted         []string     // the sites whose cells do not all reach each other
+	roomy          map[int]int  // at how many sites each cell has room
+	readable       map[int]bool // the cells whose data some site can read
+	checked        map[int]bool // those of them which that site knows to have all that backups need
+	lacksNodes     map[int]bool // the cells that have a node down, at either site
 }
 
 func clockSlack(maxSkew time.Duration) time.Duration {
@@ -90,6 +91,7 @@ func (j *judge) site(status *api.SiteStatus) Site {
 		var lead *api.CellReport
 		var leader string
 		ready, full, failing, marking, unwiping := 0, 0, 0, 0, 0
+		urgent := 0 // the nodes that would take a redaction's shard
 		for _, node := range cell.Nodes {
 			if j.node(&s, node); node.Report.GetUnwritable() {
 				failing++
@@ -104,6 +106,9 @@ func (j *judge) site(status *api.SiteStatus) Site {
 			if node.Report.Works() {
 				if ready++; node.Report.Full() {
 					full++
+				}
+				if !node.Report.NoUrgentRoom {
+					urgent++
 				}
 			}
 			// A deposed leader may not know it yet, and hears from fewer voters.
@@ -121,6 +126,7 @@ func (j *judge) site(status *api.SiteStatus) Site {
 		}
 		j.cutOff = j.cutOff || !cell.TwinAnswers
 		j.Writable = j.Writable && lead != nil && ready >= vault.LeastWriters && marking >= int(lead.MarksNeeded) && cell.TwinAnswers
+		j.redactionsWait = j.redactionsWait || urgent < vault.LeastWriters
 		if ready-full >= vault.LeastWriters {
 			j.roomy[id]++
 		} else if ready >= vault.LeastWriters {

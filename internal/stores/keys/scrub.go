@@ -36,8 +36,16 @@ func (s *Service) Reconcile(ctx context.Context) error {
 var scrubCall = wire.NewMethod[Blob, Blob]("keys.scrub", vault.RoleNode, wire.Ordinary)
 
 // ScrubCell has each node of the cell read all of its slots. What they lack is in their reports when it returns.
-// One that is silent is asked once it is back.
-func (s *Service) ScrubCell(ctx context.Context) { s.scrubCell(ctx) }
+// It returns the nodes that were silent, each of which is asked once it is back.
+func (s *Service) ScrubCell(ctx context.Context) (unheard []uint32) {
+	members, scrubbed := s.Peers.Members(), s.scrubCell(ctx)
+	for _, node := range members {
+		if !slices.Contains(scrubbed, node.Id) {
+			unheard = append(unheard, node.Id)
+		}
+	}
+	return unheard
+}
 
 // scrubCell returns the nodes that have done so.
 func (s *Service) scrubCell(ctx context.Context) (scrubbed []uint32) {

@@ -23,26 +23,31 @@ const (
 	memberCheck = 2 * time.Second
 	// deadGrace spares a node that is only restarting the rewrite of all its keys.
 	deadGrace = 20 * time.Second
+	// surveyRest keeps surveys that find nothing to a small share of one core, where the sums do not cover all keys.
+	surveyRest = 30
 )
 
 // watchMembers, on the leader, rewrites the stranded keys.
 func (s *Service) watchMembers(ctx context.Context, _ uint64) {
 	defer s.strandedKeys.Store(0)
-	var usable, clean map[uint32]bool // clean: the usable nodes when no key was stranded
-	var since time.Time
+	var usable map[uint32]bool
+	var since, due time.Time // due: when the next survey is, unless the nodes change
+	isClean := false         // no key is stranded, and none can come to be
 	for pace.Tick(ctx, memberCheck) {
 		now, dying := s.usableNodes()
-		if s.keylessFiled.Swap(false) {
-			clean = nil
-		}
+		keyless := s.keylessFiled.Swap(false)
 		if !maps.Equal(now, usable) {
 			usable, since = now, time.Now()
-		} else if maps.Equal(now, clean) && !slices.ContainsFunc(s.Peers.Members(), (*site.Node).GetLeaving) { // which may take shards yet
+		} else if !keyless && (isClean || time.Now().Before(due)) {
 			continue
 		}
+		began := time.Now()
 		stranded := s.survey(usable)
-		if clean = nil; stranded == 0 && time.Since(since) > callTimeout { // by then no write can name another node
-			clean = usable
+		// A commit may be filed minutes after its key was stored, so any member may be named at any time. One that has
+		// left is barred, and by callTimeout no write can name it.
+		isClean = stranded == 0 && staying(usable) == len(s.Peers.Members()) && time.Since(since) > callTimeout
+		if due = (time.Time{}); stranded == 0 {
+			due = time.Now().Add(surveyRest * time.Since(began))
 		}
 		if stranded > 0 && staying(usable) >= vault.KeyShards && !dying {
 			s.repairStranded(ctx, usable)

@@ -85,9 +85,11 @@ func (x *VerifyRequest) GetTrustDirectory() bool {
 }
 
 type VerifyReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Lost          []byte                 `protobuf:"bytes,1,opt,name=lost,proto3" json:"lost,omitempty"`
-	Suspect       []byte                 `protobuf:"bytes,2,opt,name=suspect,proto3" json:"suspect,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Lost    []byte                 `protobuf:"bytes,1,opt,name=lost,proto3" json:"lost,omitempty"`
+	Suspect []byte                 `protobuf:"bytes,2,opt,name=suspect,proto3" json:"suspect,omitempty"`
+	// The nodes that were asked for shards, and did not answer.
+	Unheard       []uint32 `protobuf:"varint,10000,rep,packed,name=unheard,proto3" json:"unheard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -132,6 +134,13 @@ func (x *VerifyReply) GetLost() []byte {
 func (x *VerifyReply) GetSuspect() []byte {
 	if x != nil {
 		return x.Suspect
+	}
+	return nil
+}
+
+func (x *VerifyReply) GetUnheard() []uint32 {
+	if x != nil {
+		return x.Unheard
 	}
 	return nil
 }
@@ -651,10 +660,11 @@ const file_internal_stores_repair_repair_proto_rawDesc = "" +
 	"\rVerifyRequest\x12\x12\n" +
 	"\x04refs\x18\x01 \x01(\fR\x04refs\x12\x1b\n" +
 	"\tread_data\x18\x02 \x01(\bR\breadData\x12(\n" +
-	"\x0ftrust_directory\x18\xe0\x12 \x01(\bR\x0etrustDirectory\";\n" +
+	"\x0ftrust_directory\x18\xe0\x12 \x01(\bR\x0etrustDirectory\"V\n" +
 	"\vVerifyReply\x12\x12\n" +
 	"\x04lost\x18\x01 \x01(\fR\x04lost\x12\x18\n" +
-	"\asuspect\x18\x02 \x01(\fR\asuspect\"s\n" +
+	"\asuspect\x18\x02 \x01(\fR\asuspect\x12\x19\n" +
+	"\aunheard\x18\x90N \x03(\rR\aunheard\"s\n" +
 	"\vMendRequest\x12\x12\n" +
 	"\x04pack\x18\x01 \x01(\fR\x04pack\x12\x10\n" +
 	"\x03ids\x18\x02 \x01(\fR\x03ids\x12\x16\n" +

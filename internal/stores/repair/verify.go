@@ -23,22 +23,37 @@ const (
 
 var verifyMethod = wire.NewMethod[VerifyRequest, VerifyReply]("repair.verify", vault.RoleNode, wire.Ordinary)
 
-// Verify returns the refs that this site cannot give back. It reads the packs' tables, and with
-// readData every piece of the refs on all shards; nodes repair the damage that this finds.
-// It also returns the refs that only Mend can put right: their bytes are known to be wrong, or their pieces disagree.
-func (s *Service) Verify(ctx context.Context, refs refset.Set, readData bool) (lost, suspect refset.Set, err error) {
+// Verified is what a site has found of some refs.
+type Verified struct {
+	// Lost are those that it cannot give back.
+	Lost refset.Set
+	// Suspect are those that only Mend can put right: their bytes are known to be wrong, or their pieces disagree.
+	Suspect refset.Set
+	// Unheard are the nodes that were asked for shards, and did not answer. Their shards have not been checked.
+	Unheard []uint32
+}
+
+// Inspect reads the packs' tables, and with readData every piece of the refs on all shards. Nodes repair the damage
+// that this finds.
+func (s *Service) Inspect(ctx context.Context, refs refset.Set, readData bool) (Verified, error) {
 	return s.verify(ctx, refs, &VerifyRequest{ReadData: readData})
 }
 
-// LookUp is Verify by the directories alone, for a caller that leaves the shards to the scrub. It reads only the
+// Verify is Inspect for a caller that does not vouch for every shard.
+func (s *Service) Verify(ctx context.Context, refs refset.Set, readData bool) (lost, suspect refset.Set, err error) {
+	found, err := s.Inspect(ctx, refs, readData)
+	return found.Lost, found.Suspect, err
+}
+
+// LookUp is Inspect by the directories alone, for a caller that leaves the shards to the scrub. It reads only the
 // tables of packs that have had missing or spoilt slots, of which a record does not tell all.
-func (s *Service) LookUp(ctx context.Context, refs refset.Set) (lost, suspect refset.Set, err error) {
+func (s *Service) LookUp(ctx context.Context, refs refset.Set) (Verified, error) {
 	return s.verify(ctx, refs, &VerifyRequest{TrustDirectory: s.config.Peers.Map().Level() >= vault.LineLevel})
 }
 
-func (s *Service) verify(ctx context.Context, refs refset.Set, how *VerifyRequest) (lost, suspect refset.Set, err error) {
+func (s *Service) verify(ctx context.Context, refs refset.Set, how *VerifyRequest) (Verified, error) {
 	var mu sync.Mutex
-	lost, suspect = refset.Set{}, refset.Set{}
+	found := Verified{Lost: refset.Set{}, Suspect: refset.Set{}}
 	strays, err := s.packs.InParts(ctx, refs, func(ctx context.Context, cell vault.CellID, part []byte) error {
 		request := &VerifyRequest{Refs: part, ReadData: how.ReadData, TrustDirectory: how.TrustDirectory}
 		reply, err := verifyMethod.Call(ctx, s.config.Peers.Cell(s.self.SiteID(), cell), request)
@@ -47,13 +62,14 @@ func (s *Service) verify(ctx context.Context, refs refset.Set, how *VerifyReques
 		}
 		mu.Lock()
 		defer mu.Unlock()
-		return errors.Join(lost.MergeEncoded(reply.Lost), suspect.MergeEncoded(reply.Suspect))
+		found.Unheard = append(found.Unheard, reply.Unheard...)
+		return errors.Join(found.Lost.MergeEncoded(reply.Lost), found.Suspect.MergeEncoded(reply.Suspect))
 	})
 	if err != nil {
-		return nil, nil, err
+		return Verified{}, err
 	}
-	lost.Merge(strays)
-	return lost, suspect, nil
+	found.Lost.Merge(strays)
+	return found, nil
 }
 
 func (s *Service) serveVerify(ctx context.Context, _ *vault.Identity, request *VerifyRequest) (*VerifyReply, error) {
@@ -82,6 +98,7 @@ func (s *Service) serveVerify(ctx context.Context, _ *vault.Identity, request *V
 		}
 	}
 	var mu sync.Mutex
+	unheard := map[uint32]bool{}
 	err = inBatches(ctx, slices.Values(known), request.ReadData, func(records []*packdir.Pack) error {
 		leave, err := s.packs.EnterBackground(ctx)
 		if err != nil {
@@ -116,9 +133,14 @@ func (s *Service) serveVerify(ctx context.Context, _ *vault.Identity, request *V
 		defer mu.Unlock()
 		lost.Subtract(sound)
 		suspect.Merge(odd)
+		for _, w := range wants {
+			for _, node := range w.Unheard {
+				unheard[node] = true
+			}
+		}
 		return nil
 	})
-	return &VerifyReply{Lost: lost.Encode(), Suspect: suspect.Encode()}, err
+	return &VerifyReply{Lost: lost.Encode(), Suspect: suspect.Encode(), Unheard: slices.Sorted(maps.Keys(unheard))}, err
 }
 
 func (s *Service) keepScrubbed(ctx context.Context) {

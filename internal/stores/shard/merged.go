@@ -55,7 +55,7 @@ func fetchMerged(wants []*Want, fetch func(stored []*Want) error) error {
 }
 
 func (w *Want) takeFrom(whole *Want) {
-	w.Nodes, w.Silent, w.whole = whole.Nodes, whole.Silent, whole.whole
+	w.Nodes, w.Silent, w.Unheard, w.whole = whole.Nodes, whole.Silent, whole.Unheard, whole.whole
 	w.loans, whole.loans = whole.loans, nil
 	wanted, first := w.In.Inward(w.Slots), uint16(math.MaxUint16)
 	if wanted.Empty() {

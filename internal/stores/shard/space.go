@@ -58,6 +58,9 @@ func (s Space) roomFor(of share) int64 { return s.Free + s.Headroom*int64(of)/in
 // TakeoverRoom returns the bytes that shards of other nodes may take.
 func (s Space) TakeoverRoom() int64 { return s.roomFor(takeoverShare) }
 
+// UrgentRoom returns the bytes that shards of urgent packs may take.
+func (s Space) UrgentRoom() int64 { return s.roomFor(urgentShare) }
+
 // Space returns the figures.
 func (s *Store) Space() Space {
 	disk := s.disk()

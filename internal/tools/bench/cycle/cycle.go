@@ -178,5 +178,5 @@ func (b *bench) check() error {
 type noBytes struct{}
 
 func (noBytes) ExpireDue(context.Context) (retention.PutOff, error) { return retention.PutOff{}, nil }
-func (noBytes) Compact(context.Context) error                       { return nil }
+func (noBytes) CompactNodes(context.Context) ([]uint32, error)      { return nil, nil }
 func (noBytes) AnnounceDuplicates(context.Context) error            { return nil }

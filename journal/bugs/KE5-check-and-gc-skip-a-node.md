@@ -1,0 +1,15 @@
+# KE5: `check` and `gc --wait` passed over a node in silence
+
+Fixed. The code that skips a node names it in its reply.
+
+**Who found it.** A tester (a model), on 0.8.0.
+
+**How it showed.** A node froze for 2 s in the middle of `check --read-data`. The check exited 0 with no `nodes_left_out`, and seven rotten shards were never read. `gc --wait` did the like with an erased backup's bytes.
+
+**Cause.** The command looked at `status` before and after its work, and named the nodes that were down then. The nodes knew whom they had skipped, and told nobody.
+
+**Fix.** A fetch notes each node that gave no answer. A check's reply names those, the nodes that did not read their key slots, and those that are down at any of its batches. A compaction names each node that did not finish. The look at `status` is gone.
+
+**Tests.** `TestKE5_ACheckNamesANodeWhoseShardsItDidNotRead` and `TestKE5_CleanupAndCheckNameANodeThatIsDown`.
+
+**Cost.** Four fields in replies. A node of 0.8.0 names nobody, so the new client names nobody for it. `check --site` no longer names nodes of the other site.
