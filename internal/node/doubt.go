@@ -11,8 +11,8 @@ import (
 	"github.com/lockvault/lockvault/internal/stores/doubt"
 )
 
-const doubtWarning = "the disk is not the one that was there before, or has lacked shards: if it is the right one and the " +
-	"former is gone for good, run lockvault node accept-disk"
+const doubtWarning = "the disk is not the one that was there before, or has lacked shards, and no erasure reaches the " +
+	"former one: if this is the right disk and that is gone for good, run lockvault node accept-disk"
 
 // openDoubt finds out whether the node's folders are those that it last ran on. They must exist.
 func (n *node) openDoubt() {

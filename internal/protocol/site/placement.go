@@ -22,6 +22,7 @@ func placement(p Peers, free func(*Node) int64, former, sound []uint32) []*Node 
 		condition        Condition
 		resort           int // 0 if it stays and is live, 1 if it is leaving, 2 if it is down
 		unproved, failed int // 0 or 1
+		surplus          int // 1 if a replacement there would crowd its rack
 		crowd            int
 		draw             float64
 	}
@@ -52,7 +53,8 @@ func placement(p Peers, free func(*Node) int64, former, sound []uint32) []*Node 
 	}
 	order := func(a, b candidate) int {
 		return cmp.Or(
-			cmp.Compare(a.resort, b.resort), cmp.Compare(a.unproved, b.unproved), cmp.Compare(a.condition, b.condition),
+			cmp.Compare(a.resort, b.resort), cmp.Compare(a.surplus, b.surplus),
+			cmp.Compare(a.unproved, b.unproved), cmp.Compare(a.condition, b.condition),
 			cmp.Compare(a.crowd, b.crowd), cmp.Compare(a.failed, b.failed), cmp.Compare(a.draw, b.draw),
 		)
 	}
@@ -62,6 +64,9 @@ func placement(p Peers, free func(*Node) int64, former, sound []uint32) []*Node 
 			if rack := all[i].node.Rack; rack != "" && rack == earlier.node.Rack {
 				all[i].crowd++
 			}
+		}
+		if former != nil && all[i].crowd >= mostPerRack {
+			all[i].surplus = 1
 		}
 	}
 	slices.SortFunc(all, order)

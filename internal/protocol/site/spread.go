@@ -1,8 +1,10 @@
 package site
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 )
 
 // Spread puts each of some pieces on a node of its own. A node that fails or lags is replaced by a spare,
@@ -38,9 +40,16 @@ func (s Spread) Run(ctx context.Context, health *Health) (holders []uint32, spar
 		if len(spares) == 0 {
 			return false
 		}
-		node := spares[0]
-		spared = spared || latest[piece] != nil
-		spares, latest[piece] = spares[1:], node
+		at := 0
+		if latest[piece] != nil {
+			spared, at = true, s.spareFor(piece, spares, latest, holders)
+		}
+		node := spares[at]
+		if latest[piece] = node; at == 0 {
+			spares = spares[1:]
+		} else {
+			spares = slices.Concat(spares[:at], spares[at+1:])
+		}
 		running[piece]++
 		go func() { outcomes <- putOutcome{piece, node, s.Put(ctx, piece, node)} }()
 		return true
@@ -83,4 +92,15 @@ func (s Spread) Run(ctx context.Context, health *Health) (holders []uint32, spar
 		}
 	}
 	return holders, spared, nil
+}
+
+// spareFor returns the place of the first spare whose rack has room beside the other pieces, or else of the first.
+func (s Spread) spareFor(piece int, spares, latest []*Node, holders []uint32) int {
+	racks := Racks{}
+	for other, node := range latest {
+		if other != piece {
+			racks.Add(cmp.Or(Among(s.Nodes, holders[other]), node))
+		}
+	}
+	return max(slices.IndexFunc(spares, racks.HasRoom), 0)
 }

@@ -2,6 +2,7 @@ package site_test
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -74,4 +75,19 @@ func TestANodeThatHangsIsReplacedWithoutARation(t *testing.T) {
 		require.Equal(t, site.StuckHedge, took)
 		require.Equal(t, 7, calls)
 	})
+}
+
+func TestKE9_ASpareIsTakenFromARackThatHasRoom(t *testing.T) {
+	var nodes []*site.Node
+	for i, rack := range "abcdababcd" {
+		nodes = append(nodes, &site.Node{Id: uint32(i + 1), Rack: string(rack)})
+	}
+	holders, _, err := site.Spread{Nodes: nodes, Pieces: 6, Fellows: 6, Put: func(_ context.Context, _ int, to *site.Node) error {
+		if to.Id == 4 {
+			return errors.New("its disk is full")
+		}
+		return nil
+	}}.Run(t.Context(), new(site.Health))
+	require.NoError(t, err)
+	require.Equal(t, []uint32{1, 2, 3, 9, 5, 6}, holders)
 }

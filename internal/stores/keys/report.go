@@ -11,6 +11,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
@@ -111,6 +112,9 @@ func (s *Service) reportRepairs(report *api.NodeReport) {
 	}
 	if s.retained.count() > 0 {
 		report.Warnings = append(report.Warnings, retainedWarning)
+	}
+	if crowded := s.crowdedKeys.Load(); crowded > 0 {
+		report.Warnings = append(report.Warnings, site.CrowdedWarning(uint64(crowded), "backup keys"))
 	}
 	cell := report.Cell
 	if cell == nil {

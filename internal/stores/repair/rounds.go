@@ -44,7 +44,7 @@ func (s *Service) keepRepaired(ctx context.Context) {
 		changed, full := members.refresh(&s.config), time.Since(lastFull) >= max(auditIdle, idleFactor*scan)
 		anyGone := len(members.keeping) < len(s.config.Peers.Members())
 		if placed := s.placed.Swap(false); !changed && !full && s.health.current(rescans, version) &&
-			len(last.jobs)+len(last.missing)+last.stranded == 0 && (!placed || !anyGone) {
+			len(last.jobs)+len(last.missing)+last.stranded == 0 && (!placed || !anyGone && last.crowded == 0) {
 			continue
 		}
 		changed = kept.refresh(ctx, &members, last.waiting > 0 || len(last.exposed) > 0) || changed
@@ -137,7 +137,7 @@ func (r *repairRound) isOver() bool {
 
 // anyChange reports whether some pack may have lost a further shard since the audit.
 func (r *repairRound) anyChange() bool {
-	members := roster{maps.Clone(r.members.keeping)}
+	members := roster{keeping: maps.Clone(r.members.keeping)}
 	if members.refresh(&r.config) || r.health.rescans.Load() != r.rescans || r.config.Peers.Map().Version != r.mapVersion {
 		return true
 	}
