@@ -67,6 +67,14 @@ def put_forward(node: Node) -> None:
         os.rename(node.data_dir + ".aside", node.data_dir)
 
 
+def accept(f: Fault) -> None:
+    """Says that the disks which earlier faults took away are gone for good. A rotation waits for that."""
+    status = f.run.ask("status", "status")["out"] or {"sites": []}
+    nodes = [name for site in status["sites"] for name in site.get("nodes_in_doubt", [])]
+    if nodes:
+        f.run.persist(lambda: f.run.call("reshape", "node", "accept-disk", *nodes))
+
+
 def rot(rng: random.Random, node: Node) -> None:
     for path in glob.glob(f"{node.data_dir}/shards/**/*.seg", recursive=True):
         with open(path, "r+b") as file:

@@ -1,6 +1,7 @@
 """With --rotate: the master secret is changed again and again. The next faults strike while keys are wrapped anew."""
 import shutil
 
+from checker.faults import disks
 from checker.faults.fault import Fault
 from checker.rig.record import SITES
 
@@ -11,6 +12,7 @@ def rotate_secret(f: Fault) -> None:
     copy, thief = f"{run.work}/copied-secrets.json", f"thief-{f.rng.getrandbits(40):x}"
     if not run.rotated:
         shutil.copy(secrets, copy)
+    disks.accept(f)
     rotation = run.persist(lambda: run.call("rotate", "secret", "rotate", "--secrets", secrets, "--no-wait"))
     if not run.demand(rotation["rc"] == 0, "rotation-failed", rotation):
         return

@@ -23,7 +23,7 @@ const (
 )
 
 const retainedWarning = "key shards that repair has replaced are kept, since too few of the new ones lie on nodes " +
-	"that answer and are sure of their disks"
+	"that answer and are not in doubt: a rotation waits for that"
 
 var lacksCall = wire.NewMethod[Blob, Blob]("keys.lacks", vault.RoleNode, wire.Ordinary)
 
