@@ -37,7 +37,7 @@ func init() {
 		"keys":      {strike: (*striker).backAndForward, keysApart: true, witnesses: true},
 		"turns":     {strike: (*striker).sitesInTurn, lasts: 2 * stormFor, witnesses: true},
 		"unmounted": {strike: (*striker).unmount, keysApart: true},
-		"wrong":     {strike: (*striker).wrongDisks, lasts: 6 * stormFor},
+		"wrong":     {strike: (*striker).wrongDisks, adjust: fairWeather, lasts: 6 * stormFor},
 		"reshape":   {strike: (*striker).reshapeUnderFaults},
 		"regrow":    {strike: (*striker).reshapeAndPutBack, lasts: 2 * stormFor, witnesses: true},
 		"away":      {strike: (*striker).sitesGoAway, lasts: 3 * stormFor},
@@ -53,6 +53,12 @@ func init() {
 
 func calmWeather(p *plan) {
 	p.lost, p.late, p.stalled, p.death, p.slow, p.officer = 0, 0, 0, 0, "", false
+}
+
+// fairWeather lets a cluster become healthy in the midst of the storm.
+func fairWeather(p *plan) {
+	calmWeather(p)
+	p.late = 0.001
 }
 
 func stewardsOfTwoCells(p *plan) {

@@ -6,10 +6,12 @@ import (
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/protocol/health"
 )
 
-// repairTime lets a cell repair what one of its nodes lacks.
-const repairTime = 4 * time.Second
+// repairTime is the longest wait for a cell to repair what its nodes lack. Beside slow nodes, status may never say so.
+const repairTime = 20 * time.Second
 
 // wrongDisks starts several nodes of a cell at each site on empty disks, in turn or at once, at times beside slow
 // nodes. Later all get their own disks back at once, and the wrong ones are gone. Clients are kept away meanwhile,
@@ -41,17 +43,22 @@ func (s *striker) wrongDisks(vault.Site) {
 	own := images{}
 	for from := 0; from < count; from += atOnce {
 		to := min(from+atOnce, count)
-		some := slices.Concat(east[from:to], west[from:to])
-		s.note("on wrong disks: %v", some)
-		s.switchOff(some)
-		for m, disk := range s.copyDisks(some) {
-			own[m] = disk
-			m.swapDisk(nil, true)
+		turns := [][]*machine{slices.Concat(east[from:to], west[from:to])}
+		if atOnce > vault.CellFailures { // at both sites, that would put some backups out of reach, as status would say
+			turns = [][]*machine{east[from:to], west[from:to]}
 		}
-		s.switchOn(some)
-		s.proveAll(s.machines)
-		s.awaitCurrent(some)
-		time.Sleep(repairTime)
+		for _, some := range turns {
+			s.note("on wrong disks: %v", some)
+			s.switchOff(some)
+			for m, disk := range s.copyDisks(some) {
+				own[m] = disk
+				m.swapDisk(nil, true)
+			}
+			s.switchOn(some)
+			s.proveAll(s.machines)
+			s.awaitCurrent(some)
+			s.awaitRepairs(some[0])
+		}
 	}
 
 	all := slices.Concat(east[:count], west[:count])
@@ -68,6 +75,24 @@ func (s *striker) wrongDisks(vault.Site) {
 	s.proveAll(s.machines)
 	s.awaitOpen(0)
 	s.awaitOpen(1)
+}
+
+// awaitRepairs asks a node for the status directly, since no client reaches it.
+func (w *world) awaitRepairs(via *machine) {
+	admin := &vault.Identity{Name: "tester", Roles: vault.RoleAdmin}
+	isHealthy := func() bool {
+		p := via.serving()
+		if p == nil || !p.admit() {
+			return false
+		}
+		defer p.handlers.Done()
+		status, err := health.Ask(p.life, &api.StatusRequest{Quick: true}, p.server.Local(admin))
+		return err == nil && status.Healthy
+	}
+	for began := time.Now(); time.Since(began) < repairTime && !isHealthy(); {
+		time.Sleep(lookGap)
+	}
+	time.Sleep(2 * time.Second) // for what follows a repair
 }
 
 // Read ends the connection while clients are kept away.
