@@ -11,7 +11,9 @@ Fixed. A replaced secret stays until its successor opens the key from four nodes
 **Fix.** [Doubt about disks](../doubt-about-disks.md). Each holder proves the successor before it destroys its shard, and the log carries every wrap that may be needed. Readers fall back on those wraps.
 A rotation waits for a kept secret. An erasure destroys it with the rest. It all works at format level 4.
 
-**Tests.** Those of `node/tests/wrongdisks`, of which the five for KE1, KE2 and KE8 fail on 0.8.0, and `TestR32_ARotationIsIncompleteWhileAnOldSecretIsKept`. The simulation's kind `wrong` failed on 0.8.0 in two seeds of four, among them the one that `go test` runs.
+**Tests.** Those of `node/tests/wrongdisks`, of which the five for KE1, KE2 and KE8 fail on 0.8.0, and `TestR32_ARotationIsIncompleteWhileAnOldSecretIsKept`. The simulation's kind `wrong` failed on 0.8.0 in four seeds of four.
+One case of `TestR8_ABackupWhoseKeyWasRepairedOntoTheWrongDisksIsListedAsCopying` expected a site to lose a key after five repairs. It now demands that the key opens.
+The simulation at first emptied three disks at both sites at one moment. Its judge then rightly saw backups listed as damaged until the disks were back, so the sites now take turns at three.
 
 **Cost.** Each holder of a replaced secret fetches four shards of the new one. A start writes three small files. An administrator runs `node accept-disk` after a swap, or has a warning for a week.
 A kept secret takes 64 bytes on each holder, and about 85 in the backup's record.

@@ -2,10 +2,12 @@ package keys
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/protocol/site"
 )
 
 // Most of a cell's disks may go back to before a repair while one node keeps the newer log. The log then names a secret
@@ -28,11 +30,17 @@ func (s *Service) carryEarlier(ctx context.Context, keys []*rewriting) {
 			continue
 		}
 		all := append([]*catalog.Wrap{{Secret: last.Secret, Nodes: last.Nodes, Wrapped: last.Wrapped}}, last.Earlier...)
-		if len(all) > maxClosedWraps && trusted().holdEnough(r.wrap.Nodes) {
+		if len(all) > maxClosedWraps && s.allLiveIn(trusted()) && trusted().holdEnough(r.wrap.Nodes) {
 			all = all[:maxClosedWraps]
 		}
 		r.wrap.Earlier = all
 	}
+}
+
+// allLiveIn reports whether a set has every live member. Where one node is in doubt, others may be on images of whole
+// machines, which know of no other disk. A wrap is small, so none is dropped then.
+func (s *Service) allLiveIn(set nodeSet) bool {
+	return !slices.ContainsFunc(s.Peers.Members(), func(n *site.Node) bool { return !set[n.Id] && s.Peers.Alive(n.NodeID()) })
 }
 
 // earlierWrap returns the wrap of a secret that another has replaced, or nil if that does not carry it.

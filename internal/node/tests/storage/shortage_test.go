@@ -100,7 +100,7 @@ func pick[T any](all []T, places []int) (some []T) {
 }
 
 // Repair gives the key a new secret, whose shards go with the wrong disks. The right ones have only the old secret's.
-// From level 3 on, four of those open the key, until it has been repaired more than four times.
+// From level 3 on, four of those open the key, however often it has been repaired meanwhile.
 func TestR8_ABackupWhoseKeyWasRepairedOntoTheWrongDisksIsListedAsCopying(t *testing.T) {
 	for _, c := range []struct {
 		level           vault.Level
@@ -110,7 +110,7 @@ func TestR8_ABackupWhoseKeyWasRepairedOntoTheWrongDisksIsListedAsCopying(t *test
 		{vault.GuardLevel - 1, 1, 3, false},
 		{vault.GuardLevel - 1, 1, 5, false},
 		{vault.GuardLevel, 1, 4, true},
-		{vault.GuardLevel, 5, 5, false},
+		{vault.GuardLevel, 5, 5, true},
 	} {
 		t.Run(fmt.Sprintf("level %d, %d repairs, %d shards", c.level, c.repairs, c.shards), func(t *testing.T) {
 			atLevel := func(m *site.Map) { m.Settings.FormatLevel = uint32(c.level) }
