@@ -25,6 +25,9 @@ func (c *Client) omit(ctx context.Context, s *snapshot.Snapshot, options ReadOpt
 	case len(reply.Unplaced) > 0:
 		return vault.Errorf(Failed, "nothing was restored, since it cannot be told which files of backup %s the erasure requests %q cover: "+
 			`ask the compliance officer, who sees why in "case show", and use --exclude`, s.ID(), reply.Unplaced)
+	case options.deletes && len(reply.Withheld) > 0:
+		return vault.Errorf(Denied, "nothing was restored, since this credential may not learn all the paths of the erasure requests %q, "+
+			"and so cannot spare them: use one with the restore role", reply.Withheld)
 	}
 	var places []string
 	for _, place := range reply.Places {

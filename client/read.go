@@ -66,6 +66,7 @@ type ReadOptions struct {
 
 	wasParked   bool   // see snapshot.Config
 	overwritten string // see snapshot.Snapshot.Omit
+	deletes     bool   // what the backup lacks is deleted there
 }
 
 // Read gives each entry of a backup to visit, in path order, with a file's verified

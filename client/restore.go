@@ -84,7 +84,7 @@ func (c *Client) Restore(ctx context.Context, id BackupID, dest string, options 
 
 func (o RestoreOptions) readFor(dest string) ReadOptions {
 	if o.Overwrite || o.Delete {
-		o.overwritten = dest
+		o.overwritten, o.deletes = dest, o.Delete
 	}
 	return o.ReadOptions
 }

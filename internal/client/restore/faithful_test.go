@@ -132,3 +132,15 @@ func TestDiffTakesAHoleForZeros(t *testing.T) {
 		require.Equal(t, differs, modified)
 	}
 }
+
+func TestNC1_OwnersGoByNameIfTheListOfAccountsIsExcluded(t *testing.T) {
+	g := newGateways(t)
+	notes := g.file("notes", nil)
+	notes.User, notes.UID = "ana", 77
+	id := g.save(folder("etc", 0o755), g.file("etc/passwd", nil), notes)
+	for exclude, owner := range map[string]string{"other": "", "./etc/passwd": "ana", "etc": "ana"} {
+		var out bytes.Buffer
+		require.NoError(t, g.client("").WriteTar(t.Context(), &out, id, client.ReadOptions{Exclude: []string{exclude}}, nil))
+		require.Equal(t, owner, headersOf(t, &out)["./notes"].Uname, exclude)
+	}
+}

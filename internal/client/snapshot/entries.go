@@ -102,7 +102,7 @@ func withoutACLCopies(e *tree.Entry) *tree.Entry {
 func (s *Snapshot) HasAccounts(selection Selection) (bool, error) {
 	reader := s.reader()
 	accounts, err := s.locate(reader, "/etc/passwd")
-	if err == nil && !selection.Contains(accounts) {
+	if err == nil && (!selection.Contains(accounts) || s.Omitted.Has(accounts, false)) {
 		return false, nil
 	} else if err == nil {
 		_, err = reader.Lookup(accounts)

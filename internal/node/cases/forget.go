@@ -19,7 +19,9 @@ const maxCopyBytes = 64<<10 - 512
 // forget takes the redacted paths out of a manifest, so that all else in it means what it did. It keeps the top, by which
 // later cases find their way, unless all of the backup lies in one of the paths.
 func forget(manifest *api.Manifest, paths []string) {
-	manifest.Object = nil // it describes the only file
+	if manifest.Object != nil { // both describe the only file, whose key may look like an absolute path
+		manifest.Object, manifest.Paths = nil, nil
+	}
 	manifest.Unread = nil // a guess of a name could be checked against them
 	before, detours := manifest.Origin(), manifest.Detours()
 	gone := slices.Clone(paths)

@@ -1364,6 +1364,8 @@ type CasesInReply struct {
 	Placed bool `protobuf:"varint,2502,opt,name=placed,proto3" json:"placed,omitempty"`
 	// The places have every lookalike. A node of 0.8.0 gave only those that an officer is shown first.
 	Whole bool `protobuf:"varint,10200,opt,name=whole,proto3" json:"whole,omitempty"`
+	// The cases that have further places, which the backup lacks and this caller is not told.
+	Withheld []string `protobuf:"bytes,10500,rep,name=withheld,proto3" json:"withheld,omitempty"`
 	// As in OpenReply.
 	Alone         bool `protobuf:"varint,110,opt,name=alone,proto3" json:"alone,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1433,6 +1435,13 @@ func (x *CasesInReply) GetWhole() bool {
 		return x.Whole
 	}
 	return false
+}
+
+func (x *CasesInReply) GetWithheld() []string {
+	if x != nil {
+		return x.Withheld
+	}
+	return nil
 }
 
 func (x *CasesInReply) GetAlone() bool {
@@ -2154,7 +2163,7 @@ const file_internal_protocol_api_cases_proto_rawDesc = "" +
 	"\x0eCasesInRequest\x12\x16\n" +
 	"\x06backup\x18\x01 \x01(\fR\x06backup\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\fR\x05paths\x12\x17\n" +
-	"\x06places\x18\xc4\x13 \x01(\bR\x06places\"\xaa\x01\n" +
+	"\x06places\x18\xc4\x13 \x01(\bR\x06places\"\xc7\x01\n" +
 	"\fCasesInReply\x12\x1e\n" +
 	"\n" +
 	"references\x18\x01 \x03(\tR\n" +
@@ -2162,7 +2171,8 @@ const file_internal_protocol_api_cases_proto_rawDesc = "" +
 	"\x06places\x18\xc4\x13 \x03(\fR\x06places\x12\x1b\n" +
 	"\bunplaced\x18\xc5\x13 \x03(\tR\bunplaced\x12\x17\n" +
 	"\x06placed\x18\xc6\x13 \x01(\bR\x06placed\x12\x15\n" +
-	"\x05whole\x18\xd8O \x01(\bR\x05whole\x12\x14\n" +
+	"\x05whole\x18\xd8O \x01(\bR\x05whole\x12\x1b\n" +
+	"\bwithheld\x18\x84R \x03(\tR\bwithheld\x12\x14\n" +
 	"\x05alone\x18n \x01(\bR\x05alone\"\xba\x01\n" +
 	"\vFindRequest\x12\x16\n" +
 	"\x06backup\x18\x01 \x01(\fR\x06backup\x12\x18\n" +

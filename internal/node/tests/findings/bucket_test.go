@@ -258,3 +258,14 @@ func TestF230_WhatAnOldRulingSparedStaysUntilItIsIncluded(t *testing.T) {
 		}
 	})
 }
+
+func TestNC6_ARedactedKeyThatLooksLikeADriveIsForgotten(t *testing.T) {
+	nodetest.InOffice(t, func(o nodetest.Office) {
+		newBucket(o).putTogether(map[string]string{"1:7/jane-doe/scan": "a"})
+		o.Opened("DSR", "1:7/jane-doe")
+		require.NoError(o, answer(o, "DSR"))
+		left := nodetest.Collect(o.T, o.Backups(o.Ctx, client.ListOptions{Source: bucketSource, Details: true}))
+		require.Len(o, left, 1)
+		require.Empty(o, left[0].Details.Paths)
+	})
+}

@@ -9,10 +9,12 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -110,4 +112,27 @@ func TestCH6_ARepeatedRecoveryBelievesNoTryWithOtherCases(t *testing.T) {
 			require.Empty(o, try(true, "pacs", "web"))
 		})
 	}
+}
+
+func TestNC4_AMachinesRollbackNeverDeletesACasesFiles(t *testing.T) {
+	nodetest.InOffice(t, func(o nodetest.Office) {
+		c := newClinic(o, liveScan, otherScan)
+		require.NoError(o, os.Rename(c.at("srv/patients/4471"), c.at("away")))
+		before := c.backUp("s", "srv")
+		require.NoError(o, os.Rename(c.at("away"), c.at("srv/patients/4471")))
+		with := c.backUp("s", "srv")
+		time.Sleep(time.Second)
+		o.Opened("DSR", c.at("srv/patients/4471"))
+		machine := o.As(vault.Identity{Name: "s", Roles: vault.RoleSource, Source: "s"})
+		options := client.RestoreOptions{ReadOptions: client.ReadOptions{WithoutCases: true}}
+		_, err := machine.Restore(o.Ctx, before, o.TempDir(), options)
+		require.NoError(o, err)
+
+		options.Delete = true
+		_, err = machine.Restore(o.Ctx, before, c.at("srv"), options)
+		require.ErrorIs(o, err, client.Denied)
+		_, err = machine.Restore(o.Ctx, with, c.at("srv"), options)
+		require.NoError(o, err)
+		require.FileExists(o, c.at(liveScan))
+	})
 }
