@@ -11,6 +11,7 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -57,6 +58,7 @@ type agent struct {
 	// ordered wakes the loop that runs jobs, and news the one that calls the cluster.
 	ordered, news pace.Bell
 	renewalFailed time.Time // only checkIn uses it
+	commandLog    *os.File
 
 	mu sync.Mutex // guards the rest
 	*state
@@ -74,6 +76,11 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer unlock()
+	closeLog, err := a.openCommandLog()
+	if err != nil {
+		return err
+	}
+	defer closeLog()
 	var calling sync.WaitGroup
 	calling.Go(func() {
 		for pause := time.Duration(0); pace.Await(ctx, a.news, pause); {

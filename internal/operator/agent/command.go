@@ -15,13 +15,11 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-
-	"mvdan.cc/sh/v3/syntax"
 )
 
 // A shell gives a pipeline the status of its last command, so "dump | gzip" exits 0 after a failed dump, and the
-// fragment would be saved as whole. The agent therefore runs a shell script with pipefail, and refuses a script that has
-// a pipeline if its shell lacks that option (R17).
+// fragment would be saved as whole. The agent therefore runs a shell script with pipefail. It refuses one whose shell
+// lacks that option, or whose course the option could change (R17).
 
 // maxScriptBytes bounds what is searched for a pipeline.
 const maxScriptBytes = 4 << 20
@@ -74,21 +72,32 @@ func (p *program) isBatchFile() bool {
 // commandLine returns how to start the program so that no failure in a pipeline is lost.
 func (p *program) commandLine(ctx context.Context) ([]string, error) {
 	shell, options := p.shell()
-	switch {
-	case shell == nil && p.isBatchFile() && batchHasPipeline(p.script):
-		return nil, fmt.Errorf("%s has a pipeline, in which cmd.exe would hide a failed dump: let the dump write to standard output itself", p.path)
-	case shell == nil:
+	if shell == nil && p.isBatchFile() && batchHasPipeline(p.script) {
+		return nil, fmt.Errorf("%s has a pipeline, in which cmd.exe would hide a failed dump: "+
+			"let the dump write to standard output itself", p.path)
+	}
+	if shell == nil {
 		return []string{p.path}, nil
 	}
+	found := pipelinesIn(p.path, p.script)
 	strict := slices.Concat(shell, []string{"-o", "pipefail"})
-	if exec.CommandContext(ctx, strict[0], slices.Concat(strict[1:], []string{"-c", ":"})...).Run() == nil {
-		return slices.Concat(strict, options, []string{p.path}), nil
+	switch {
+	case found.first == "":
+		return []string{p.path}, nil
+	case exec.CommandContext(ctx, strict[0], slices.Concat(strict[1:], []string{"-c", ":"})...).Run() != nil:
+		return nil, fmt.Errorf(`%s, and the shell has no pipefail, so it would hide a failed dump: `+
+			`make "#!/bin/bash" the first line of %s, and "set -o pipefail" the second`, found.first, p.path)
+	case namesPipefail.Match(p.script):
+		return []string{p.path}, nil
+	case found.tested != "":
+		return nil, fmt.Errorf(`%s, so a failed dump could be hidden: add "set -o pipefail" to %s, and check that it still does the same`,
+			found.tested, p.path)
 	}
-	if err := checkNoPipeline(p.script); err != nil {
-		return nil, fmt.Errorf(`the shell of %s has no pipefail, and would hide a failed dump: make "#!/bin/bash" its first line (%w)`, p.path, err)
-	}
-	return []string{p.path}, nil
+	return slices.Concat(strict, options, []string{p.path}), nil
 }
+
+// namesPipefail matches a script whose author has chosen where that option holds.
+var namesPipefail = regexp.MustCompile(`(?m)(\A#!|^)[^#\n]*\bpipefail\b`)
 
 // shell splits a shell script's first line where an option can be added. It returns nil for any other program.
 // For "#!/usr/bin/env -S bash --norc -e", that is after "--norc", since long options must come first.
@@ -105,23 +114,6 @@ func (p *program) shell() (start, options []string) {
 		at++
 	}
 	return words[:at], words[at:]
-}
-
-func checkNoPipeline(script []byte) (found error) {
-	if len(script) > maxScriptBytes {
-		return fmt.Errorf("it has over %d bytes, and so cannot be searched for pipelines", maxScriptBytes)
-	}
-	file, err := syntax.NewParser().Parse(bytes.NewReader(script), "")
-	if err != nil {
-		return fmt.Errorf("it cannot be searched for pipelines: %w", err)
-	}
-	syntax.Walk(file, func(node syntax.Node) bool {
-		if joined, ok := node.(*syntax.BinaryCmd); ok && (joined.Op == syntax.Pipe || joined.Op == syntax.PipeAll) {
-			found = fmt.Errorf("line %d has a pipeline", joined.OpPos.Line())
-		}
-		return found == nil
-	})
-	return found
 }
 
 // batchText matches all in a batch file that may hold a bar which is no pipe: comments, quotes, escapes and "||".

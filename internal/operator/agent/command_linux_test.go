@@ -1,11 +1,14 @@
 package agent
 
 import (
+	"bufio"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -48,15 +51,15 @@ func TestEX7_AFailureInAPipelineFailsTheScript(t *testing.T) {
 
 func TestEX7_AShellWithoutPipefailRunsNoPipeline(t *testing.T) {
 	for script, why := range map[string]string{
-		"\ndump |\n  gzip\n":              "line 2 has a pipeline",
-		"\nsave() { a && b | c; }\nsave":  "line 2 has a pipeline",
-		"\n\necho \"$(dump | gzip)\"\n":   "line 3 has a pipeline",
-		"\ncat <<END\n`dump | gzip`\nEND": "line 3 has a pipeline",
+		"\ndump |\n  gzip\n":              "line 2 of records has a pipeline",
+		"\nsave() { a && b | c; }\nsave":  "line 2 of records has a pipeline",
+		"\n\necho \"$(dump | gzip)\"\n":   "line 3 of records has a pipeline",
+		"\ncat <<END\n`dump | gzip`\nEND": "line 3 of records has a pipeline",
 		"\nif":                            "cannot be searched",
 	} {
 		_, err := (&program{path: "records", script: []byte("#!/no/such/sh" + script)}).commandLine(t.Context())
 		require.ErrorContains(t, err, why)
-		require.ErrorContains(t, err, `make "#!/bin/bash" its first line`)
+		require.ErrorContains(t, err, `make "#!/bin/bash" the first line`)
 	}
 }
 
@@ -80,4 +83,57 @@ func TestEX8_ADumpIsLabelledWithItsCommandsDigest(t *testing.T) {
 		digests[labels[api.CommandLabel]] = true
 	}
 	require.Len(t, digests, 4)
+}
+
+func TestTP1_PipefailNeverChangesAScriptsCourseUnasked(t *testing.T) {
+	for _, script := range []string{
+		"if yes | grep -q y; then echo whole; fi",
+		"yes | grep -q y && echo whole",
+		"! yes | grep -q y\n",
+		"until yes | grep -q y; do exit; done; echo whole",
+		"has() { yes | grep -q y; }\nif has; then echo whole; fi",
+		"yes | grep -q y\nif [ $? = 0 ]; then echo whole; fi",
+		"# no pipefail\nif x=$(yes | head -1); then echo whole; fi",
+	} {
+		_, err := startScript(t, "#!/bin/bash\n"+script)
+		require.ErrorContains(t, err, `add "set -o pipefail"`, script)
+	}
+	out, err := startScript(t, "#!/bin/bash\nif yes | grep -q y; then set -o pipefail; echo whole | cat; fi")
+	require.NoError(t, err)
+	require.Equal(t, "whole\n", out)
+}
+
+func TestTP9_APipelineInSourcedTextHidesNoFailure(t *testing.T) {
+	dir := t.TempDir()
+	for name, text := range map[string]string{"piped": "(exit 2) | cat", "settings": "NAME=whole", "loop": ". " + dir + "/loop"} {
+		require.NoError(t, os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600))
+	}
+	for _, first := range []string{"#!/bin/sh\n", "#!/bin/bash\n"} {
+		for _, script := range []string{". " + dir + "/piped", "cd " + dir + "; . ./piped", "eval '(exit 2) | cat'", ". " + dir + "/loop"} {
+			_, err := startScript(t, first+script)
+			require.Error(t, err, first+script)
+		}
+		out, err := startScript(t, first+". "+dir+"/settings; echo $NAME")
+		require.NoError(t, err)
+		require.Equal(t, "whole\n", out)
+	}
+}
+
+func TestTP6_ACommandWritesToAFileThatOutlastsIt(t *testing.T) {
+	heard, log := io.Pipe()
+	a := &agent{Config: Config{CommandLog: log}}
+	closeLog, err := a.openCommandLog()
+	require.NoError(t, err)
+	release, hold, err := os.Pipe()
+	require.NoError(t, err)
+	defer release.Close()
+	// The script leaves a filter behind, which reports only after the script and the agent's run have ended.
+	script := exec.Command("/bin/sh", "-c", "(read line <&3; echo progress >&2) &")
+	script.Stderr, script.ExtraFiles, script.WaitDelay = a.commandLog, []*os.File{release}, time.Millisecond
+	require.NoError(t, script.Run())
+	closeLog()
+	require.NoError(t, hold.Close())
+	line, err := bufio.NewReader(heard).ReadString('\n')
+	require.NoError(t, err)
+	require.Equal(t, "progress\n", line)
 }

@@ -1,8 +1,11 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"io"
+	"os"
 	"os/exec"
 	"slices"
 	"strings"
@@ -120,7 +123,7 @@ func (a *agent) inputOf(ctx context.Context, job *api.Job) (client.Input, map[st
 		return client.Input{}, nil, errors.Join(errCommand, err)
 	}
 	command := exec.Command(line[0], line[1:]...) //nolint:noctx // the backup stops it
-	command.Stderr = a.CommandLog
+	command.Stderr = a.commandLog
 	return client.Command(job.File, command), map[string]string{api.CommandLabel: found.digest}, nil
 }
 
@@ -161,4 +164,19 @@ func shortened(err error) string {
 	}
 	text := human.Line(strings.ReplaceAll(err.Error(), "\n", ": "))
 	return strings.ToValidUTF8(text[:min(len(text), api.MaxJobErrorBytes)], "")
+}
+
+// openCommandLog gives commands a pipe that is read for as long as any process holds it. One that package exec made would
+// be closed soon after a script's end, which kills a filter that is still writing the dump, or a service that it has started.
+func (a *agent) openCommandLog() (release func(), _ error) {
+	output, input, err := os.Pipe()
+	if err != nil {
+		return nil, err
+	}
+	a.commandLog = input
+	go func() {
+		defer output.Close()
+		_, _ = io.Copy(cmp.Or(a.CommandLog, io.Discard), output) // the log never fails
+	}()
+	return func() { _ = input.Close() }, nil
 }

@@ -1,0 +1,125 @@
+package agent
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"mvdan.cc/sh/v3/syntax"
+)
+
+// maxSourced bounds the files that are followed from one script.
+const maxSourced = 64
+
+// pipelines says where a shell script has any, as a clause for a message. What cannot be searched counts as both kinds.
+type pipelines struct {
+	first string
+	// tested is one whose status may steer the script. With pipefail, "if list | grep -q x" is false
+	// whenever grep ends before list does, and a part of the dump would be left out in silence.
+	tested string
+
+	readsStatus bool // the script uses $?
+	sourced     int
+}
+
+func pipelinesIn(path string, script []byte) *pipelines {
+	p := new(pipelines)
+	if p.search(path, script, false); p.readsStatus && p.first != "" {
+		p.tested = cmp.Or(p.tested, p.first+" whose status the script may test")
+	}
+	return p
+}
+
+func (p *pipelines) noteUnknown(format string, args ...any) {
+	why := fmt.Sprintf(format, args...)
+	p.first, p.tested = cmp.Or(p.first, why), cmp.Or(p.tested, why)
+}
+
+func (p *pipelines) search(path string, script []byte, tested bool) {
+	if len(script) > maxScriptBytes {
+		p.noteUnknown("%s has over %d bytes, and cannot be searched for pipelines", path, maxScriptBytes)
+		return
+	}
+	file, err := syntax.NewParser().Parse(bytes.NewReader(script), "")
+	if err != nil {
+		p.noteUnknown("%s cannot be searched for pipelines (%v)", path, err)
+		return
+	}
+	p.walk(path, file, tested)
+}
+
+// walk searches a part of a script. tested says that its status may steer the script.
+func (p *pipelines) walk(path string, top syntax.Node, tested bool) {
+	syntax.Walk(top, func(node syntax.Node) bool {
+		switch n := node.(type) {
+		case *syntax.BinaryCmd:
+			if n.Op == syntax.Pipe || n.Op == syntax.PipeAll {
+				p.note(path, n.OpPos.Line(), tested)
+			}
+		case *syntax.ParamExp:
+			p.readsStatus = p.readsStatus || n.Param != nil && n.Param.Value == "?"
+		case *syntax.CallExpr:
+			p.follow(path, n, tested)
+		}
+		if !tested { // each is met again below, which notes nothing new
+			for _, part := range testedBy(node) {
+				p.walk(path, part, true)
+			}
+		}
+		return true
+	})
+}
+
+// testedBy returns the parts of a node whose status decides what runs next. A function may be called anywhere.
+func testedBy(node syntax.Node) []*syntax.Stmt {
+	switch n := node.(type) {
+	case *syntax.IfClause:
+		return n.Cond
+	case *syntax.WhileClause:
+		return n.Cond
+	case *syntax.FuncDecl:
+		return []*syntax.Stmt{n.Body}
+	case *syntax.BinaryCmd:
+		if n.Op == syntax.AndStmt || n.Op == syntax.OrStmt {
+			return []*syntax.Stmt{n.X}
+		}
+	case *syntax.Stmt:
+		if n.Negated {
+			return []*syntax.Stmt{n}
+		}
+	}
+	return nil
+}
+
+func (p *pipelines) note(path string, line uint, tested bool) {
+	where := fmt.Sprintf("line %d of %s has a pipeline", line, path)
+	if p.first = cmp.Or(p.first, where); tested {
+		p.tested = cmp.Or(p.tested, where+" whose status the script may test")
+	}
+}
+
+// follow searches the text that a command has the same shell run.
+func (p *pipelines) follow(path string, call *syntax.CallExpr, tested bool) {
+	if len(call.Args) < 2 || !slices.Contains([]string{".", "source", "eval"}, call.Args[0].Lit()) {
+		return
+	}
+	name := call.Args[1].Lit()
+	if p.sourced++; call.Args[0].Lit() == "eval" || !filepath.IsAbs(name) || p.sourced > maxSourced {
+		p.noteUnknown("line %d of %s runs text that cannot be searched for pipelines", call.Pos().Line(), path)
+		return
+	}
+	file, err := os.Open(name)
+	if err != nil { // nor can the shell read it
+		return
+	}
+	defer file.Close()
+	script, err := io.ReadAll(io.LimitReader(file, maxScriptBytes+1))
+	if err != nil {
+		p.noteUnknown("%s cannot be searched for pipelines (%v)", name, err)
+	}
+	p.search(name, script, tested)
+}

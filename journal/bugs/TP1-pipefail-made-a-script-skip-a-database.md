@@ -1,0 +1,15 @@
+# TP1: The agent's pipefail made a working script skip a database
+
+Fixed before any release had it. EX7's fix had caused it.
+
+**Found by** a tester who attacked that fix (a model).
+
+**How it showed.** In `if list | grep -q NAME; then dump NAME; fi`, the lister died of SIGPIPE, so the test was false. The job was saved without that database, and the last whole dump expired.
+
+**Cause.** The fix assumed that pipefail can only make a script fail. It also changes every branch on a pipeline's status.
+
+**Fix.** The agent adds the option only if no pipeline stands in a condition, before `&&` or `||`, after `!` or in a function, and the script never reads `$?`. It refuses the others, unless they name the option themselves.
+
+**Test.** `TestTP1_PipefailNeverChangesAScriptsCourseUnasked`.
+
+**Cost.** A harmless `dump | gzip || exit 1` is refused too, until its author adds the line.
