@@ -13,8 +13,8 @@ If the earlier backup has gone or cannot be read, the last one's own count of ne
 
 [An earlier decision](../ransomware.md#what-is-still-missed) rejected carrying the additions forward as a count, since a folder that comes and goes would raise an alarm. Comparing the trees has no such fault, and needs no new field.
 
-**Still unnoticed.** A deletion in steps of under a tenth, or one that comes over three days and one backup after the addition.
+**Still unnoticed.** A deletion in steps of under a tenth, or one that comes over three days and one backup after the addition. Originals that are emptied and not deleted count only by their bytes, and so only from 16 MiB.
 
 **Test.** `TestEX9_ADeletionOfOldFilesAfterAnAdditionIsDoubtful`.
 
-**Cost.** Nothing for a backup that has lost under a tenth. A folder in which a large file is added one night and an old one removed the next is doubtful, so policies keep up to three more of its backups for 30 days, and `last-normal` asks.
+**Cost.** Nothing for a backup that has lost under a tenth. A folder in which a large file is added one night and an old one removed the next is doubtful [once](TP7-rotated-exports-were-locked-weekly.md), so policies keep and may lock more of its backups, and `last-normal` asks.

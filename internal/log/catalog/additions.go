@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
 // Files can be replaced in two steps: one backup finds encrypted copies beside the originals, and a later one finds the
@@ -15,6 +16,8 @@ const (
 	additionWindow = 3 * 24 * time.Hour
 	// additionsWalked bounds the records that are read to find one.
 	additionsWalked = 128
+	// habitLasts is how long a line is expected to rotate as much again. It allows for a monthly habit.
+	habitLasts = 65 * 24 * time.Hour
 )
 
 // Addition is a line's recent growth.
@@ -23,6 +26,8 @@ type Addition struct {
 	// If Before has gone or cannot be read, it is nil, and all that the last backup has added is taken to have stayed.
 	Before *Backup
 	New    Amount
+	// Learns says that records may note the line's habit, which needs level 5.
+	Learns bool
 }
 
 // FindAddition returns the addition that may have taken the place of what a new backup of some size has lost, or nil.
@@ -64,7 +69,11 @@ func (s shares) greatest() uint32 { return max(s.bytes, s.files) }
 // added returns what the backup had that the one before it lacked.
 func (b *Backup) added() Amount { return Amount{b.Churn.GetNewBytes(), b.Churn.GetChangedFiles()} }
 
+// judgeAddition also learns the line's habit, so that only its first rotation is doubtful. That habit raises no limit for alarms.
 func (c Comparison) judgeAddition(v *verdict, b *Backup) {
+	if habit := c.Last.Churn.GetRotated(); b.Created-habit.GetSince() <= habitLasts.Milliseconds() {
+		v.churn.Rotated = habit
+	}
 	if c.Addition == nil {
 		return
 	}
@@ -73,5 +82,9 @@ func (c Comparison) judgeAddition(v *verdict, b *Backup) {
 		before, size, fresh = c.Addition.Before, c.Addition.Before.size(), c.Addition.New
 	}
 	seen := changeBetween(size, b.size(), fresh)
-	v.weigh(before, false, seen.exceeds(before.usualBefore(seen), c.turnsSince(before)))
+	isHabit := v.churn.Rotated != nil && !seen.exceeds(usualIn(v.churn.Rotated), 1)
+	v.weigh(before, false, !isHabit && seen.exceeds(before.usualBefore(seen), c.turnsSince(before)))
+	if c.Addition.Learns && seen.greatest() >= leastShare {
+		v.churn.Rotated = &api.Churn{UsualBytes: seen.bytes, UsualFiles: seen.files, Since: b.Created}
+	}
 }

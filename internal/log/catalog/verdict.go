@@ -86,8 +86,8 @@ func (c Comparison) verdict(b *Backup) verdict {
 	} else {
 		c.judgeByLast(&v, b)
 		c.judgeByFuller(&v, b)
-		c.judgeAddition(&v, b)
 	}
+	c.judgeAddition(&v, b)
 	if b.Tracked {
 		v.churn.Turn = c.turn()
 		c.judgeReturned(&v, b)

@@ -65,8 +65,9 @@ func (s *Service) compare(ctx context.Context, n Newcomer) (c catalog.Comparison
 	var others []*relative
 	if last == nil {
 		c, others, err = s.compareFirst(ctx, n)
-	} else if c.Last != nil && refusalIn(err) == nil {
-		s.countSinceAddition(ctx, n, scope, &c)
+	}
+	if c.Last != nil && refusalIn(err) == nil {
+		s.countSinceAddition(ctx, n, &c)
 	}
 	if len(n.Deserted) > 0 && refusalIn(err) == nil {
 		err = cmp.Or(s.checkDesertedElsewhere(ctx, n, last, others), err)

@@ -46,6 +46,8 @@ type Churn struct {
 	Held *Held `protobuf:"bytes,1100,opt,name=held,proto3" json:"held,omitempty"`
 	// Level 4, in a line's first backup: the milliseconds between its donor's backups, for which the usual shares hold.
 	DonorInterval int64 `protobuf:"varint,1101,opt,name=donor_interval,json=donorInterval,proto3" json:"donor_interval,omitempty"`
+	// Level 5: the usual shares that the line replaces in two steps, and as since the date when it last did.
+	Rotated *Churn `protobuf:"bytes,10500,opt,name=rotated,proto3" json:"rotated,omitempty"`
 	// Only release 0.7.0 wrote these, as it compared a backup with its whole series. If wider is set, the greater of its
 	// usual and its between shares are the line's usual ones.
 	Wider         *Churn `protobuf:"bytes,820,opt,name=wider,proto3" json:"wider,omitempty"`
@@ -170,6 +172,13 @@ func (x *Churn) GetDonorInterval() int64 {
 	return 0
 }
 
+func (x *Churn) GetRotated() *Churn {
+	if x != nil {
+		return x.Rotated
+	}
+	return nil
+}
+
 func (x *Churn) GetWider() *Churn {
 	if x != nil {
 		return x.Wider
@@ -281,7 +290,7 @@ var File_internal_protocol_api_churn_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_churn_proto_rawDesc = "" +
 	"\n" +
-	"!internal/protocol/api/churn.proto\x12\rlockvault.api\"\xbe\x04\n" +
+	"!internal/protocol/api/churn.proto\x12\rlockvault.api\"\xef\x04\n" +
 	"\x05Churn\x12\x1b\n" +
 	"\tnew_bytes\x18\x01 \x01(\x04R\bnewBytes\x12#\n" +
 	"\rchanged_files\x18\x02 \x01(\x04R\fchangedFiles\x12\x1f\n" +
@@ -297,7 +306,8 @@ const file_internal_protocol_api_churn_proto_rawDesc = "" +
 	"\vlast_return\x18\xb8\x06 \x01(\x03R\n" +
 	"lastReturn\x12(\n" +
 	"\x04held\x18\xcc\b \x01(\v2\x13.lockvault.api.HeldR\x04held\x12&\n" +
-	"\x0edonor_interval\x18\xcd\b \x01(\x03R\rdonorInterval\x12+\n" +
+	"\x0edonor_interval\x18\xcd\b \x01(\x03R\rdonorInterval\x12/\n" +
+	"\arotated\x18\x84R \x01(\v2\x14.lockvault.api.ChurnR\arotated\x12+\n" +
 	"\x05wider\x18\xb4\x06 \x01(\v2\x14.lockvault.api.ChurnR\x05wider\x12$\n" +
 	"\rbetween_bytes\x18\xb9\x06 \x01(\rR\fbetweenBytes\x12$\n" +
 	"\rbetween_files\x18\xba\x06 \x01(\rR\fbetweenFiles\x121\n" +
@@ -331,13 +341,14 @@ var file_internal_protocol_api_churn_proto_goTypes = []any{
 var file_internal_protocol_api_churn_proto_depIdxs = []int32{
 	0, // 0: lockvault.api.Churn.returned:type_name -> lockvault.api.Churn
 	1, // 1: lockvault.api.Churn.held:type_name -> lockvault.api.Held
-	0, // 2: lockvault.api.Churn.wider:type_name -> lockvault.api.Churn
-	0, // 3: lockvault.api.Churn.narrowed:type_name -> lockvault.api.Churn
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	0, // 2: lockvault.api.Churn.rotated:type_name -> lockvault.api.Churn
+	0, // 3: lockvault.api.Churn.wider:type_name -> lockvault.api.Churn
+	0, // 4: lockvault.api.Churn.narrowed:type_name -> lockvault.api.Churn
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_api_churn_proto_init() }

@@ -36,6 +36,7 @@ func (m *Churn) CloneVT() *Churn {
 	r.LastReturn = m.LastReturn
 	r.Held = m.Held.CloneVT()
 	r.DonorInterval = m.DonorInterval
+	r.Rotated = m.Rotated.CloneVT()
 	r.Wider = m.Wider.CloneVT()
 	r.BetweenBytes = m.BetweenBytes
 	r.BetweenFiles = m.BetweenFiles
@@ -101,6 +102,20 @@ func (m *Churn) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Rotated != nil {
+		size, err := m.Rotated.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x90
+		i--
+		dAtA[i] = 0xa2
 	}
 	if m.DonorInterval != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DonorInterval))
@@ -345,6 +360,10 @@ func (m *Churn) SizeVT() (n int) {
 	}
 	if m.DonorInterval != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DonorInterval))
+	}
+	if m.Rotated != nil {
+		l = m.Rotated.SizeVT()
+		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -777,6 +796,42 @@ func (m *Churn) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10500:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rotated", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Rotated == nil {
+				m.Rotated = &Churn{}
+			}
+			if err := m.Rotated.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1347,6 +1402,42 @@ func (m *Churn) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 10500:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rotated", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Rotated == nil {
+				m.Rotated = &Churn{}
+			}
+			if err := m.Rotated.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -67,3 +67,42 @@ func TestEX9_ADeletionOfOldFilesAfterAnAdditionIsDoubtful(t *testing.T) {
 		})
 	}
 }
+
+func TestTP7_OnlyTheFirstRotationOfAFolderIsDoubtful(t *testing.T) {
+	withJobs(t, func(t *testing.T, j jobs) {
+		save := func() bool {
+			time.Sleep(time.Second)
+			return j.Describe("east", j.save().ID).Doubtful
+		}
+		rotate := func(add int, prune ...int) bool {
+			j.write(fmt.Sprint("export-", add), chartsFrom(uint64(1000*add), 40*len(prune)))
+			require.False(t, save())
+			for _, old := range prune {
+				require.NoError(t, os.RemoveAll(filepath.Join(j.top, fmt.Sprint("export-", old))))
+			}
+			return save()
+		}
+		for n := range 4 {
+			j.write(fmt.Sprint("export-", n), chartsFrom(uint64(1000*n), 40))
+		}
+		for range 20 { // until the usual change of a new job has faded
+			save()
+		}
+		require.Equal(t, []bool{true, false, false}, []bool{rotate(4, 0), rotate(5, 1), rotate(6, 2)})
+		require.True(t, rotate(7, 3, 4, 5, 6), "that is far more than its habit")
+	})
+}
+
+func TestTP11_AnEditOfTheJobHidesNoDeletionAfterAnAddition(t *testing.T) {
+	withJobs(t, func(t *testing.T, j jobs) {
+		j.write("charts", chartsFrom(0, 200))
+		j.write("programs", chartsFrom(1000, 50))
+		for range 3 {
+			j.save("*.tmp")
+		}
+		j.write("copies", chartsFrom(2000, 200))
+		j.save("*.tmp")
+		require.NoError(t, os.RemoveAll(filepath.Join(j.top, "charts")))
+		require.True(t, j.Describe("east", j.save().ID).Doubtful)
+	})
+}
