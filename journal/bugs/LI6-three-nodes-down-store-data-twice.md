@@ -1,0 +1,13 @@
+# LI6: With three of twelve nodes down, unchanged data is stored again
+
+Open. 0.7.0 has it. Only space is lost, for as long as those backups are kept.
+
+**Found by** a tester, a model, on real processes.
+
+**How it showed.** In cells of twelve, three nodes of one site were down for a few seconds. The backup of an unchanged folder of 48 MB sent 24 to 36 MB again, and both sites still held the copies after `gc`. With two nodes down it sent nothing. Under mixed faults, up to 9% of chunks were kept twice: see also [S16](S16-chunks-stored-twice.md).
+
+**Cause, from the design.** A site that cannot read an inherited pack has the backup send its chunks again, to both sites. A wide pack lies on ten of the twelve nodes, so any three make 55% of them unreadable. Nothing joins the copies afterwards.
+
+**The fix that is left to try.** Give the site the pack from its twin, or have the backup wait.
+
+**Test.** There is none yet.
