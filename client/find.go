@@ -46,8 +46,8 @@ type search struct {
 // A damaged backup holds up no other: Find searches the rest, and then fails as Damaged.
 func (c *Client) Find(ctx context.Context, pattern string, options FindOptions, found func(*Listing, *Entry) error) (failure error) {
 	defer giveKind(&failure)
-	if api.StartsWithDrive(pattern) {
-		pattern, options.IgnoreCase = api.Slashed([]byte(pattern)), true
+	if plain := api.WithoutLongPrefix(pattern); api.StartsWithDrive(plain) {
+		pattern, options.IgnoreCase = api.Slashed([]byte(plain)), true
 	}
 	pattern = filepath.ToSlash(pattern)
 	if _, err := api.ParsePattern(pattern, options.IgnoreCase); err != nil {

@@ -176,6 +176,9 @@ func openDisk(paths []string, filter Filter, snapshot *standIn) (_ *Disk, err er
 // absolutePath has "/" between names and none at the end, so the root of Unix is "".
 func absolutePath(path string) (string, error) {
 	var err error
+	if runtime.GOOS == "windows" {
+		path = plainWindowsPath(path)
+	}
 	if slices.Contains(strings.Split(filepath.ToSlash(path), "/"), "..") {
 		// What ".." means depends on the symlinks before it, the working folder's too.
 		if !filepath.IsAbs(path) && runtime.GOOS != "windows" {

@@ -62,7 +62,11 @@ type pattern struct {
 func ParsePatterns(texts []string) (*Patterns, error) {
 	patterns := &Patterns{}
 	for _, text := range texts {
-		p, ok := parsePattern(expand(filepath.ToSlash(text)))
+		plain := text
+		if runtime.GOOS == "windows" {
+			plain = plainWindowsPattern(text)
+		}
+		p, ok := parsePattern(expand(filepath.ToSlash(plain)))
 		if !ok {
 			return nil, errMalformed(text)
 		}

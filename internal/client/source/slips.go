@@ -104,6 +104,9 @@ func otherTexts(text, top, realTop string) []string {
 	if !strings.ContainsAny(bare, "[{*?") {
 		bare = texts[1]
 	}
+	if isOnDrive(top + "/") {
+		texts = append(texts, onAnyDrive(bare))
+	}
 	switch {
 	case strings.HasPrefix(bare, "/"):
 		if below, ok := strings.CutPrefix(bare, escape(realTop)+"/"); ok {

@@ -21,6 +21,23 @@ func StartsWithDrive(name string) bool {
 	return 'a' <= letter && letter <= 'z' && (len(name) == 2 || name[2] == '\\' || name[2] == '/')
 }
 
+// WithoutLongPrefix turns \\?\C:\Users into C:\Users, and \\?\UNC\server\data into \\server\data. It takes either
+// slash. Any other path stays as it is, such as that of the device \\.\C:.
+func WithoutLongPrefix(name string) string {
+	slashed := strings.ReplaceAll(name, `\`, "/")
+	if !strings.HasPrefix(slashed, "//?/") && !strings.HasPrefix(slashed, "//./") {
+		return name
+	}
+	const share = "UNC/"
+	switch rest := name[len("//?/"):]; {
+	case len(rest) > len("C:") && StartsWithDrive(rest):
+		return rest
+	case strings.HasPrefix(strings.ToUpper(slashed[len("//?/"):]), share):
+		return name[:len("//")] + rest[len(share):]
+	}
+	return name
+}
+
 func isWindowsPath(named []byte) bool {
 	return StartsWithDrive(strings.TrimPrefix(string(named), "/")) || strings.HasPrefix(string(named), `\\`)
 }
@@ -29,6 +46,9 @@ func isWindowsPath(named []byte) bool {
 func (o Origin) Native(name string) string {
 	if !o.Windows || name == "" {
 		return name
+	}
+	if plain := WithoutLongPrefix(name); o.Named != nil { // a backup of 0.8.0 may have the prefix itself
+		name = plain
 	}
 	if StartsWithDrive(name) {
 		name = "/" + name

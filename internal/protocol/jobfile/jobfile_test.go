@@ -92,3 +92,17 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestMA3_APathInDoubleQuotesIsTakenAsTypedOrRefusedWithItsCause(t *testing.T) {
+	for _, path := range []string{
+		`C:\Program Files`, `AppData\Local`, `C:\Users\Public`, `C:\Windows`, `C:\temp`, `bin\x64`, `C:\_old`, `C:\`,
+		`C:\\Users\Local`,
+	} {
+		_, err := parse("job", []byte(head+"paths: /a\nexclude: [\"é*.tmp\", \""+path+"\"]\n"))
+		require.ErrorContains(t, err, "line 4: in double quotes, a backslash", path)
+	}
+	job, err := parse("job", []byte(head+`paths: /a
+exclude: ["C:\\Program Files", 'C:\Program "\Files"', "caf\u00e9"] # not "C:\Local"`))
+	require.NoError(t, err)
+	require.Equal(t, []string{`C:\Program Files`, `C:\Program "\Files"`, "café"}, job.Exclude)
+}

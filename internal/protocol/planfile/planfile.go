@@ -47,7 +47,7 @@ func Parse(raw []byte) (*yaml.Node, error) {
 	} else if !errors.Is(err, io.EOF) {
 		return nil, locate(err, raw)
 	}
-	return document.Content[0], nil
+	return document.Content[0], checkBackslashes(&document, raw)
 }
 
 var (
@@ -76,6 +76,9 @@ func locate(err error, raw []byte) error {
 	}
 	if at := bareBracket().FindIndex(raw); at != nil && strings.Contains(err.Error(), "did not find expected") {
 		return fmt.Errorf("line %d: a value with { or [ needs quotes", config.LineAt(raw, at[0]))
+	}
+	if blamed := blameBackslash(err, raw); blamed != nil {
+		return blamed
 	}
 	if bytes.HasPrefix(raw, []byte("```")) {
 		return errors.New("line 1: leave out the lines with ```")
