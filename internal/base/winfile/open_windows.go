@@ -102,14 +102,6 @@ func OpenFilteredAt(in *os.File, path string, access uint32) (*os.File, error) {
 	return request{access, shareAll, windows.FILE_OPEN, 0}.at(in, path)
 }
 
-// MayHaveWriter opens a file for a moment without sharing it with writers. That is refused while any program has it
-// open for writing, or has it mapped so.
-func MayHaveWriter(file *os.File) bool {
-	const share = shareAll &^ windows.FILE_SHARE_WRITE
-	alone, err := request{windows.FILE_READ_DATA, share, windows.FILE_OPEN, windows.FILE_OPEN_REPARSE_POINT}.at(file, "")
-	return err != nil || alone.Close() != nil
-}
-
 // The flags of GetFinalPathNameByHandle.
 const volumeAsDrive, volumeAsDevice = 0, 2
 

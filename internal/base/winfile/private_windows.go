@@ -2,8 +2,10 @@ package winfile
 
 import (
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"unsafe"
 
 	"golang.org/x/sys/windows"
 )
@@ -42,4 +44,47 @@ func MakePrivateFolder() (string, error) {
 		return "", fmt.Errorf("keep users out of %s: %w", path, err)
 	}
 	return path, nil
+}
+
+// CreatePrivate makes a new file for writing. From its first moment it lets in only the system, the administrators and
+// this account. An elevated account is left out, or its other programs could read what it made as an administrator.
+func CreatePrivate(path string) (*os.File, error) {
+	h, err := createPrivate(path)
+	if err != nil {
+		return nil, &fs.PathError{Op: "create", Path: path, Err: err}
+	}
+	return os.NewFile(uintptr(h), path), nil
+}
+
+func createPrivate(path string) (windows.Handle, error) {
+	name, err := extended(path)
+	if err != nil {
+		return 0, err
+	}
+	access := "D:P(A;;FA;;;SY)(A;;FA;;;BA)"
+	if token := windows.GetCurrentProcessToken(); !token.IsElevated() {
+		account, err := token.GetTokenUser()
+		if err != nil {
+			return 0, err
+		}
+		access += "(A;;FA;;;" + account.User.Sid.String() + ")"
+	}
+	descriptor, err := windows.SecurityDescriptorFromString(access)
+	if err != nil {
+		return 0, err
+	}
+	attributes := &windows.SecurityAttributes{SecurityDescriptor: descriptor}
+	attributes.Length = uint32(unsafe.Sizeof(*attributes))
+	return windows.CreateFile(name, windows.GENERIC_WRITE, shareAll, attributes, windows.CREATE_NEW, 0, 0)
+}
+
+// CopyAccess gives a file the ACL of another.
+func CopyAccess(from, to string) error {
+	descriptor, err := windows.GetNamedSecurityInfo(from, windows.SE_FILE_OBJECT, windows.DACL_SECURITY_INFORMATION)
+	if err != nil {
+		return fmt.Errorf("read the ACL of %s: %w", from, err)
+	}
+	return With(to, windows.WRITE_DAC, func(file *os.File) error {
+		return windows.SetKernelObjectSecurity(handleOf(file), windows.DACL_SECURITY_INFORMATION, descriptor)
+	})
 }

@@ -74,17 +74,21 @@ func GenerateKey(path string) (*Recipient, error) {
 		return nil, err
 	}
 	public := identity.Recipient()
-	if err := createKeyFile(path, 0o600, fmt.Sprintf("# public key: %s\n%s\n", public, identity)); err != nil {
+	if err := createKeyFile(folder.CreatePrivate, path, fmt.Sprintf("# public key: %s\n%s\n", public, identity)); err != nil {
 		return nil, err
 	}
-	if err := createKeyFile(path+".pub", 0o644, public.String()+"\n"); err != nil {
+	if err := createKeyFile(createPublic, path+".pub", public.String()+"\n"); err != nil {
 		return nil, errors.Join(err, os.Remove(path))
 	}
 	return &Recipient{public, api.Fingerprint([]byte(public.String()))}, folder.Sync(folder.OS{}, filepath.Dir(path))
 }
 
-func createKeyFile(path string, mode fs.FileMode, text string) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+func createPublic(path string) (*os.File, error) {
+	return os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+}
+
+func createKeyFile(create func(string) (*os.File, error), path, text string) error {
+	file, err := create(path)
 	if err != nil {
 		return vault.Errorf(vault.Failed, "write a new key: %v", err)
 	}

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 
@@ -151,14 +152,14 @@ func writeJSON(path string, value any, over *renewal) error {
 }
 
 func replace(path string, content []byte, over *renewal) error {
-	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
+	file, err := folder.CreatePrivate(filepath.Join(filepath.Dir(path), fmt.Sprintf(".%s.%d", filepath.Base(path), rand.Uint64())))
 	if err != nil {
 		return err
 	}
 	if over == nil {
 		return folder.Replace(folder.OS{}, file, file.Name(), path, content)
 	}
-	if err := ownLike(file, over.like); err != nil {
+	if err := ownLike(file, path, over.like); err != nil {
 		return errors.Join(err, file.Close(), os.Remove(file.Name()))
 	}
 	return folder.Replace(checkedDisk{check: over.check}, file, file.Name(), path, content)

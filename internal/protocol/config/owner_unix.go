@@ -20,7 +20,7 @@ func (n *Node) CheckOwner() error {
 	return nil
 }
 
-func ownLike(file *os.File, like fs.FileInfo) error {
+func ownLike(file *os.File, _ string, like fs.FileInfo) error {
 	owner := like.Sys().(*syscall.Stat_t)
 	if err := file.Chown(int(owner.Uid), int(owner.Gid)); err != nil {
 		return err

@@ -3,10 +3,14 @@ package config
 import (
 	"io/fs"
 	"os"
+
+	"github.com/lockvault/lockvault/internal/base/winfile"
 )
 
-// ownLike leaves the file the access that it inherits from its folder.
-func ownLike(*os.File, fs.FileInfo) error { return nil }
+// ownLike gives a file the ACL of the one that it replaces, so that the same accounts can read it.
+func ownLike(file *os.File, replaced string, _ fs.FileInfo) error {
+	return winfile.CopyAccess(replaced, file.Name())
+}
 
 // CheckOwner has nothing to check: Windows has no root.
 func (*Node) CheckOwner() error { return nil }
