@@ -23,6 +23,9 @@ type Selection []string
 func CleanPath(name string) string { return api.CleanPath(name) }
 
 func (s *Snapshot) locate(reader *tree.Reader, name string) (string, error) {
+	if s.Manifest.GetObject() != nil { // its key is no path on a machine, even if it starts as a drive does
+		return CleanPath(name), nil
+	}
 	if s.Manifest.Origin().Windows {
 		return s.locateOnWindows(reader, name)
 	}

@@ -4,6 +4,7 @@ package findings_test
 
 import (
 	"io"
+	"path"
 	"strings"
 	"testing"
 	"time"
@@ -267,5 +268,31 @@ func TestNC6_ARedactedKeyThatLooksLikeADriveIsForgotten(t *testing.T) {
 		left := nodetest.Collect(o.T, o.Backups(o.Ctx, client.ListOptions{Source: bucketSource, Details: true}))
 		require.Len(o, left, 1)
 		require.Empty(o, left[0].Details.Paths)
+	})
+}
+
+func TestNC6_AKeyThatLooksLikeADriveIsReadAndFound(t *testing.T) {
+	nodetest.InOffice(t, func(o nodetest.Office) {
+		texts := map[string]string{"C:/Users/ann/notes": "a", "1:7/scan": "b"}
+		newBucket(o).putTogether(texts)
+		for key, text := range texts {
+			object, err := o.Newest(o.Ctx, client.NewestOptions{Source: bucketSource, Job: key})
+			require.NoError(o, err)
+			var read strings.Builder
+			require.NoError(o, o.WriteFile(o.Ctx, &read, object.ID, key, client.ReadOptions{}))
+			require.Equal(o, text, read.String())
+			for _, pattern := range []string{key, path.Base(key)} {
+				require.Equal(o, []string{key}, nodetest.Found(o, pattern, bucketSource), pattern)
+			}
+		}
+	})
+}
+
+func TestNC7_ALiveObjectIsNotCalledAbsentWhenAskedForAsAStream(t *testing.T) {
+	nodetest.InOffice(t, func(o nodetest.Office) {
+		newBucket(o).putTogether(map[string]string{"db.dump": "rows"})
+		_, err := o.Newest(o.Ctx, client.NewestOptions{Source: bucketSource, Stream: "db.dump"})
+		require.ErrorIs(o, err, client.Invalid)
+		require.ErrorContains(o, err, "--job")
 	})
 }
