@@ -58,6 +58,38 @@ func Add(fd int, list string) error {
 	return fmt.Errorf("set the flags %s: %w", names, why)
 }
 
+// plain are the flags that people set on a file at any time, that forbid nothing, and that no file system sets by itself.
+var plain = []string{"nodump", "noatime", "sync", "dirsync", "secdel", "undel", "hidden"}
+
+// strays returns those of the bits that are plain flags, and not in a list.
+func strays(bits uint32, list string) (found uint32) {
+	for _, f := range known {
+		if slices.Contains(plain, f.name) && Only(list, f.name) == "" {
+			found |= bits & f.bit
+		}
+	}
+	return found
+}
+
+// HasStrays reports whether an open file or folder has a plain flag that is not in a list.
+func HasStrays(fd int, list string) bool {
+	bits, err := Get(fd)
+	return err == nil && strays(bits, list) != 0
+}
+
+// DropStrays takes those flags away. A volume that cannot tell its flags has none.
+func DropStrays(fd int, list string) error {
+	bits, err := Get(fd)
+	stray := strays(bits, list)
+	if err != nil || stray == 0 {
+		return nil //nolint:nilerr // see above
+	}
+	if err := set(fd, bits&^stray); err != nil {
+		return fmt.Errorf("clear the flags %s: %w", Names(stray), err)
+	}
+	return nil
+}
+
 func add(fd int, name string) error {
 	at := slices.IndexFunc(known, func(f flag) bool { return f.name == name })
 	if at < 0 {

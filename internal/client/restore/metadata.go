@@ -62,6 +62,9 @@ func (j *job) setMetadata(t target, e *tree.Entry, fresh bool) error {
 	if !fresh && e.Kind == tree.Dir && !j.lacksAttributes(e) {
 		keep(t.self.removeXattrs(func(name string) bool { return xattrIndex(e, name) < 0 }))
 	}
+	if saved, undoes := j.undoesFlags(e); undoes {
+		keep(t.dropStrayFlags(saved))
+	}
 	if !lacksTime(e) {
 		keep(t.setModTime(e.ModTime))
 		keep(t.checkModTime(e.ModTime))
@@ -133,6 +136,9 @@ func (j *job) sameMetadata(e *tree.Entry, found status, self *target) bool {
 	}
 	if self == nil {
 		return true
+	}
+	if saved, undoes := j.undoesFlags(e); undoes && self.hasStrayFlags(saved) {
+		return false
 	}
 	names, err := self.xattrNames()
 	xattrs, inACLs := j.owners.xattrs(e)

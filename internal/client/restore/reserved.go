@@ -37,6 +37,16 @@ func (j *job) owe(e *tree.Entry) {
 	}
 }
 
+// undoesFlags reports whether an entry is to lose the flags that it has gained. Only a rollback does that:
+// any other restore lets it inherit those of its folder. It also returns the flags that the backup has.
+func (j *job) undoesFlags(e *tree.Entry) (saved string, undoes bool) {
+	if at := xattrIndex(e, tree.FileFlags); at >= 0 {
+		saved = e.Xattrs[at].Value
+	}
+	hasFlags := e.Kind == tree.File || e.Kind == tree.Dir
+	return saved, j.Delete && !j.OnlyAdd && hasFlags && !j.lacksAttributes(e)
+}
+
 // setEarlyFlags sets the flags that work only on a file or folder that is still empty. setOwed reports any refusal.
 func setEarlyFlags(made handle, e *tree.Entry) {
 	at := xattrIndex(e, tree.FileFlags)

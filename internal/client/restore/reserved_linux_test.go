@@ -55,6 +55,30 @@ func TestFlagsComeBackAndDoNotHinderTheRestore(t *testing.T) {
 	restoreAndCheck(client.RestoreOptions{Overwrite: true}) // the log is kept as it is, and still gets its flag
 }
 
+func TestNC8_ARollbackClearsTheFlagsThatWereSetSince(t *testing.T) {
+	g, top := newGateways(t), t.TempDir()+"/top"
+	id := g.save(g.file("file", []byte("1")), flagged(folder("folder", 0o755), "noatime"), g.file("folder/gone", []byte("2")))
+	_, err := g.client("").Restore(t.Context(), id, top, client.RestoreOptions{})
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(top+"/folder/gone"))
+	if exec.CommandContext(t.Context(), "chattr", "-R", "+dA", top).Run() != nil {
+		t.Skip("this needs a volume with such flags")
+	}
+	var listed []string
+	rollback := client.RestoreOptions{Delete: true, AnyFolder: true, DryRun: true, Confirm: func() error { return nil }}
+	rollback.Changed = func(_ restore.Action, path string) { listed = append(listed, path) }
+	_, err = g.client("").Restore(t.Context(), id, top, rollback)
+	require.NoError(t, err)
+	require.Subset(t, listed, []string{"file", "folder"})
+
+	rollback.DryRun = false
+	_, err = g.client("").Restore(t.Context(), id, top, rollback)
+	require.NoError(t, err)
+	for path, flags := range map[string]string{"file": "", "folder": "noatime", "folder/gone": ""} {
+		require.Equal(t, flags, flagsOf(t, top+"/"+path), path)
+	}
+}
+
 func TestARestoreNamesTheFlagsAndACLsThatItCannotPutBack(t *testing.T) {
 	g := newGateways(t)
 	for name, why := range map[string]string{

@@ -26,6 +26,11 @@ func (t target) setReserved(x tree.Xattr) error {
 	return errForeignACL
 }
 
+// Windows has no flags. Its attributes are set as a whole.
+
+func (target) hasStrayFlags(string) bool   { return false }
+func (target) dropStrayFlags(string) error { return nil }
+
 // setSecurity's error is fs.ErrPermission, which is no flaw, only if the entry lacks just what an ordinary user cannot set.
 func setSecurity(path, saved string) error {
 	switch err := winfile.SetSecurity(path, saved); {
