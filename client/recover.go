@@ -94,7 +94,7 @@ type Recovery struct {
 
 // RecoverOptions adjust Recover and Rehearse. The functions are never called at the same time.
 type RecoverOptions struct {
-	// Only, if set, names the sources whose part of the plan is run. A source's own credential runs only its own.
+	// Only, if set, names the sources whose part of the plan is run. A credential for one source runs only its part.
 	Only []string
 	// Journal is the file through which the same call carries on after an interruption. It goes when all is back.
 	Journal string
@@ -164,7 +164,7 @@ func (c *Client) newRecoverer(ctx context.Context, plan *RecoveryPlan, options R
 	}
 	if len(options.Only) == 0 {
 		options.Only = nil
-		if self, err := c.config.Identity(); err == nil && !self.Has(vault.RoleRestore) && c.OwnSource() != "" {
+		if self, err := c.config.Identity(); err == nil && !self.RestoresAll() && c.OwnSource() != "" {
 			options.Only = []string{c.OwnSource()}
 		}
 	}

@@ -1,6 +1,7 @@
 package revocations_test
 
 import (
+	"io/fs"
 	"testing"
 	"time"
 
@@ -23,5 +24,20 @@ func TestKnownBug_Z17_AnS3KeyOutlivesARevocationAtOneSite(t *testing.T) {
 		session, err := east.ObjectStore().Open(c.Ctx, key.AccessKey, "db-1")
 		require.NoError(t, err)
 		knowntest.Expect(t, session == nil, "the S3 keys that a credential has issued end with it")
+	})
+}
+
+func TestKnownBug_CH11_AnOpenBackupGivesWhatItHasFetchedJustAfterARevocation(t *testing.T) {
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
+		laptop := c.Issue("laptop", client.RoleSource)[nodetest.East]
+		saved, err := laptop.Backup(c.Ctx, nodetest.Text("notes"), client.BackupOptions{Source: "laptop"})
+		require.NoError(t, err)
+		mounted := laptop.OpenFS(c.Ctx, saved.ID, client.ReadOptions{})
+		defer mounted.Close()
+		_, err = fs.ReadFile(mounted, "notes")
+		require.NoError(t, err)
+		require.NoError(t, c.Revoke("east"))
+		_, err = fs.ReadFile(mounted, "notes")
+		knowntest.Expect(t, err != nil, "a mount gives no bytes once its credential is revoked")
 	})
 }
