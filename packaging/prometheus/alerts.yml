@@ -55,6 +55,11 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations: {summary: 'Cell {{ $labels.cell }} of {{ $labels.site }} cannot reach some cells of its site, so backups may be refused. Run lockvault status.'}
+      - alert: LockvaultTwoClusters
+        expr: max(lockvault_node_rival) == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: 'Replaced nodes run on as a second cluster, and each lacks the new backups of the other.'}
       - alert: LockvaultDataDegraded
         expr: max by (site, cell) (lockvault_cell_degraded_packs + lockvault_cell_degraded_keys) > 0
         for: 1h

@@ -214,3 +214,13 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, source: wal}
             exp_annotations: {summary: 'Source wal is not being backed up: its quota refused its last backup.'}
+  - name: a second cluster is critical as soon as one leader has found it
+    interval: 1m
+    input_series:
+      - {series: 'lockvault_node_rival{node="a"}', values: 0+0x4 1+0x5}
+      - {series: 'lockvault_node_rival{node="b"}', values: 0+0x10}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="LockvaultTwoClusters"}', eval_time: 4m, exp_samples: []}
+      - expr: count by (severity) (ALERTS{alertstate="firing", alertname="LockvaultTwoClusters"})
+        eval_time: 8m
+        exp_samples: [{labels: '{severity="critical"}', value: 1}]

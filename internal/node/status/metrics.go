@@ -86,6 +86,7 @@ func (s scrape) node(r *api.NodeReport) {
 	s.gauge("node_leader", "Whether the node leads its cell.", truth(r.Leader))
 	s.gauge("node_voter", "Whether the node votes in its cell.", truth(r.Voter))
 	s.gauge("node_problems", "Problems that lockvault status lists for the node.", float64(len(r.Problems)))
+	s.gauge("node_rival", "Whether the node has found replaced nodes that run on as a second cluster.", truth(r.Rival))
 	s.gauge("node_clock_seconds", "The node's wall clock, in Unix time.", float64(r.Clock)/1000)
 	s.gauge("node_disk_bytes", "All that the node stores, measured at most five minutes before.", float64(r.DiskBytes))
 	s.gauge("node_free_bytes", "What the node has room for.", float64(r.FreeBytes))

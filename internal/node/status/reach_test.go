@@ -37,3 +37,15 @@ func TestALeaderCountsTheCellsThatItCannotReach(t *testing.T) {
 	net.Map.Cells[2].Joining = true
 	requireUnreached("0")
 }
+
+func TestMA9_ASecondClusterHasAMetric(t *testing.T) {
+	node := testnet.New(t.Context(), 1, 1, nil).Nodes[0]
+	s, err := New(Config{
+		Peers: node, Server: node, Clock: new(clock.Wall), FS: vfs.Default, Dir: t.TempDir(),
+		Stranded: func() bool { return false }, Report: func(r *api.NodeReport) { r.Rival = true },
+	})
+	require.NoError(t, err)
+	metrics, page := Metrics(s, func() map[string]time.Duration { return nil }, node, slog.New(slog.DiscardHandler)), httptest.NewRecorder()
+	metrics.ServeHTTP(page, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/metrics", nil))
+	require.Regexp(t, `lockvault_node_rival\{.*\} 1\n`, page.Body.String())
+}
