@@ -78,3 +78,28 @@ func TestAR15_ADatedBackupHasItsAuditEntryThoughItsClientDies(t *testing.T) {
 		}
 	})
 }
+
+func TestNR2_AnImportThatItsRepeatOvertakesDoesNotSayThatNothingChanged(t *testing.T) {
+	inOffice(t, func(o office) {
+		for seed := range uint64(3) {
+			o.Save(nodetest.Noise(seed, 1<<10), from("db"))
+		}
+		dir, _ := o.written("move", true)
+		o.elsewhere(func(there office) {
+			folder, err := client.OpenArchive(dir, o.key)
+			require.NoError(o, err)
+			defer folder.Close()
+			var repeated error
+			overtake := func(done, _ uint64) {
+				if done == 1 {
+					repeated = errOf(there.tryImport(dir))
+				}
+			}
+			_, err = there.ImportArchive(o.Ctx, folder, client.ImportOptions{Progress: overtake})
+			require.NoError(o, repeated)
+			require.Equal(o, client.Unknown, client.KindOf(err))
+			require.Len(o, there.imported(dir), 3)
+			require.Len(o, there.all("db"), 3)
+		})
+	})
+}
