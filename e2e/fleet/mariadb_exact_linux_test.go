@@ -20,10 +20,19 @@ const (
 			g POINT, u UUID, hidden INT INVISIBLE, l TEXT CHARSET latin1, t TIMESTAMP(6) NULL, v TEXT);
 		INSERT odd (id, d, f, b, z, e, g, u, hidden, l, t, v) VALUES
 			(0, 0.1e0 + 0.2e0, 1234567.1, 257, '0000-00-00', 'none', POINT(1.1, 2.2), UUID(), 7, x'81ff0d0a', NOW(6), '😀');
+		CREATE SEQUENCE ids; CREATE TABLE numbered (id INT DEFAULT NEXTVAL(ids), mg INT CHECK (mg > 0), day DATE);
+		SET check_constraint_checks = 0, sql_mode = 'ALLOW_INVALID_DATES';
+		INSERT numbered (mg, day) VALUES (-1, '2020-02-30');
+		CREATE TABLE größe (é VARCHAR(9) CHARSET latin1 DEFAULT 'ß' COMMENT 'ü', e ENUM('é', 'ö') CHARSET latin1, s SET('é', 'ж'),
+			w TEXT CHARSET utf16, j JSON, c VARCHAR(20) AS (CONCAT(é, 'ä')));
+		CREATE TRIGGER füllt BEFORE INSERT ON größe FOR EACH ROW SET NEW.w = 'ж😀';
+		INSERT größe (e, s, j) VALUES ('ö', 'é,ж', '{"é": "😀"}'); CREATE VIEW sicht AS SELECT é, 'ж' AS ü FROM größe;
 		CREATE FUNCTION noted() RETURNS TEXT RETURN /* a comment */ ` + "'two\r\nlines'"
 	awkwardRows = `USE records; CHECKSUM TABLE odd;
 		SELECT *, row_start, row_end FROM doses FOR SYSTEM_TIME ALL ORDER BY id, mg;
 		SELECT *, row_start, row_end FROM hours FOR SYSTEM_TIME ALL ORDER BY mg;
+		SELECT * FROM numbered; SHOW CREATE TABLE größe; SELECT * FROM größe; SELECT * FROM sicht;
+		SELECT trigger_name, action_statement FROM information_schema.triggers WHERE trigger_schema = 'records';
 		SELECT HEX(body) FROM mysql.proc WHERE db = 'records';`
 )
 
@@ -31,6 +40,8 @@ const (
 var undumpable = []struct{ name, create, rows string }{
 	{"floats", "(v FLOAT); INSERT floats VALUES (1234567), (51.50735)", "SELECT CAST(v AS DOUBLE) FROM floats;"},
 	{"moods", "(v ENUM('😀', 'none')); INSERT moods VALUES ('😀')", "SELECT HEX(v) FROM moods;"},
+	{"kanji", "(v TEXT CHARSET cp932); INSERT kanji VALUES (_cp932 x'8790ed40')", "SELECT HEX(v) FROM kanji;"},
+	{"raws", "(v ENUM('a') CHARSET binary); INSERT raws VALUES ('a')", "SELECT HEX(v) FROM raws;"},
 	{"changes", `(v INT, s BIGINT UNSIGNED AS ROW START, e BIGINT UNSIGNED AS ROW END, PERIOD FOR SYSTEM_TIME(s, e))
 		WITH SYSTEM VERSIONING; INSERT changes (v) VALUES (1); UPDATE changes SET v = 2`,
 		"SELECT * FROM changes FOR SYSTEM_TIME ALL ORDER BY v;"},
