@@ -31,7 +31,8 @@ type reachMethod = wire.Method[ReachRequest, ReachReply]
 
 var (
 	reachCall = wire.NewMethod[ReachRequest, ReachReply]("rebuild.reach", vault.RoleNode, wire.Ordinary)
-	// A cell that serves without its twin answers the other site only this one, on which nothing but a report rests.
+	// A cell that serves without its twin answers the other site only this one. It has reached its marks, so its answer
+	// will do for a report, and for the replacement of a cell that is lost. Nothing is reclaimed by it.
 	reachAloneCall = wire.NewMethod[ReachRequest, ReachReply]("rebuild.reach-alone", vault.RoleNode, wire.OnceJoined)
 )
 
@@ -136,7 +137,8 @@ func (s *Service) unkept(ctx context.Context, atTwin reachMethod) (refset.Set, e
 // needsNothing reports whether no backup lacks a key or a chunk that this cell has yet to copy. Such a cell is
 // no unfinished copy, though it cannot finish comparing packs with a twin that is gone.
 func (s *Service) needsNothing(ctx context.Context) bool {
-	return s.Stage() != Stage_CLOSED && view(s, established) && len(s.keyless()) == 0 && s.checkKept(ctx, reachCall) == nil
+	return s.Stage() != Stage_CLOSED && view(s, established) && len(s.keyless()) == 0 &&
+		s.checkKept(ctx, reachAloneCall) == nil
 }
 
 // checkKept fails as Damaged if the cell lacks slots that backups reach, and otherwise if some catalog does not answer.

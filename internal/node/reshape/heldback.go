@@ -8,6 +8,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
+	"github.com/lockvault/lockvault/internal/node/rebuild"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
@@ -16,7 +17,9 @@ import (
 // So the cell says so in its audit trail, which the twin copies, and reads before it lets the cell be replaced.
 // The chunks may be in any cell of that site, and only there, so the same goes for each of the others.
 
-var heldBackCall = wire.NewMethod[api.Empty, api.BackupIDs]("reshape.held-back", vault.RoleNode, wire.NeedsLeader)
+// A cell that has started without its twin answers the other site too, since that twin may be lost as well.
+var heldBackCall = wire.NewMethod[api.Empty, api.BackupIDs](
+	"reshape.held-back", vault.RoleNode, wire.NeedsLeader|wire.OnceJoined)
 
 // keepDeclaring does not wait for the site's other cells, since the guard does not.
 func (s *Service) keepDeclaring(ctx context.Context, _ uint64) {
@@ -49,6 +52,9 @@ func (s *Service) declareHeldBack(ctx context.Context) error {
 
 // serveHeldBack names one backup that the asker's other site holds back in this cell, if there is any.
 func (s *Service) serveHeldBack(ctx context.Context, from *vault.Identity, _ *api.Empty) (*api.BackupIDs, error) {
+	if s.Rebuild.Stage() == rebuild.Stage_CLOSED {
+		return nil, vault.Errorf(vault.Unavailable, "%s is catching up", s.Peers.Self().Name)
+	}
 	if err := s.Opened.Barrier(ctx); err != nil {
 		return nil, err
 	}
