@@ -18,21 +18,30 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/site"
 )
 
+// hostFlags change what a config says of its host.
+var hostFlags = []string{"disk", "metrics-port", "capacity"}
+
 func (a *app) nodeConfigCommand() *cobra.Command {
 	var disk, secretsPath, out string
 	var metricsPort int
+	var lend bool
 	var capacity human.Size
 	command := &cobra.Command{
 		Use: "config NODE|SITE --secrets FILE --out FOLDER", Short: "Make a node's config again", Args: cobra.ExactArgs(1),
 		Long: `Makes a node's config again, or those of a whole site. Folder, metrics port and capacity
-are those noted in the secrets. A flag changes one, and is noted there in turn.`,
+are those noted in the secrets. A flag changes one, and is noted there in turn.
+
+With --lend, name the config file of a replaced node. It is written again with a key that lets
+that node lend chunks, which it needs if the master secret has been changed since.`,
 		Example: `  lockvault node config east-17 --secrets secrets.json --out new
-  lockvault node config east-17 --secrets secrets.json --out new --disk /srv/lockvault/0 --metrics-port 9400`,
+  lockvault node config east-17 --secrets secrets.json --out new --disk /srv/lockvault/0 --metrics-port 9400
+  lockvault node config old/west-3.json --lend --secrets secrets.json --out new`,
 	}
 	flags := command.Flags()
 	flags.StringVar(&disk, "disk", "", "the absolute `PATH` of the node's folder on its host")
 	flags.IntVar(&metricsPort, "metrics-port", 0, "serve metrics on this `PORT`; 0 for none")
 	flags.Var(&capacity, "capacity", "store at most this much; 0 for all that the disk holds")
+	flags.BoolVar(&lend, "lend", false, "give a replaced node's config a key that lets it lend chunks")
 	flags.StringVar(&secretsPath, "secrets", "", "the cluster's secrets `FILE`")
 	flags.StringVar(&out, "out", "", "the new `FOLDER` to write")
 	command.RunE = func(command *cobra.Command, args []string) error {
@@ -48,6 +57,11 @@ are those noted in the secrets. A flag changes one, and is noted there in turn.`
 		if err != nil {
 			return err
 		}
+		if lend && slices.ContainsFunc(hostFlags, flags.Changed) {
+			return vault.Errorf(vault.Invalid, "--lend changes only a config's key")
+		} else if lend {
+			return a.writeLender(secrets, args[0], out)
+		}
 		chosen, err := nodesNamed(secrets.Map, args[0])
 		if err != nil {
 			return err
@@ -61,7 +75,7 @@ are those noted in the secrets. A flag changes one, and is noted there in turn.`
 		if flags.Changed("capacity") {
 			as.Capacity = uint64(capacity)
 		}
-		if len(chosen) > 1 && slices.ContainsFunc([]string{"disk", "metrics-port", "capacity"}, flags.Changed) {
+		if len(chosen) > 1 && slices.ContainsFunc(hostFlags, flags.Changed) {
 			return vault.Errorf(vault.Invalid, "--disk, --metrics-port and --capacity go with one node, not a site")
 		}
 		secrets.Note(name, as)
@@ -83,6 +97,29 @@ are those noted in the secrets. A flag changes one, and is noted there in turn.`
 		})
 	}
 	return command
+}
+
+// writeLender writes a replaced node's config again, under the same name in a new folder.
+func (a *app) writeLender(secrets *config.Cluster, oldConfig, out string) error {
+	lender, err := secrets.Lender(oldConfig)
+	if err != nil {
+		return err
+	}
+	if err := install.Claim(out); err != nil {
+		return err
+	}
+	self := lender.Self()
+	written := install.Node{
+		Name: self.Name, Rack: self.Rack, Address: self.Address, Cell: int(self.Cell), DataDir: lender.DataDir,
+		Config: filepath.Base(oldConfig),
+	}
+	path := filepath.Join(out, written.Config)
+	if err := lender.Save(path); err != nil {
+		return err
+	}
+	return a.print([]install.Node{written}, func(w io.Writer) {
+		human.Printf(w, "Wrote %s. Put it in the old config's place.\n", human.Line(path))
+	})
 }
 
 // nodesNamed returns one node, or all of a site's.

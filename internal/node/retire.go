@@ -74,7 +74,8 @@ func (n *node) takeRoll(m *site.Map) {
 		r.listed[listed.NodeID()] = listed
 	}
 	r.retiresSelf, r.ring = r.retires(n.identity), n.config.Ring(m)
-	if r.ownRefusal = r.checkKey(n.identity); r.ownRefusal == nil && !r.ring.Whole() {
+	r.ownRefusal = r.checkKey(n.identity)
+	if r.ownRefusal == nil && !r.ring.Whole() && !n.config.Lend { // a lender opens nothing
 		r.ownRefusal = vault.Errorf(vault.Unavailable, "%s lacks the cluster's master secret: make its config again with lockvault node config", n.identity.Name)
 	}
 	if n.roll.Store(r); r.retiresSelf {

@@ -2,6 +2,7 @@ package packs
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -30,19 +31,33 @@ var (
 	loanMethod      = wire.NewMethod[ReadRequest, ReadReply]("packs.loan", vault.RoleNode, wire.Lent)
 )
 
-// Lend makes a replaced node a lender, until ctx ends.
+// Lend makes a replaced node a lender, until ctx ends. It logs when the survivor ceases to take its offers, and why.
 func (s *Service) Lend(ctx context.Context) {
-	for live := true; live; live = pace.Tick(ctx, offerEvery) {
-		offering, cancel := context.WithTimeout(ctx, offerEvery)
-		var all sync.WaitGroup
-		for _, n := range s.config.Lenders.Map().Members(s.self.SiteID().Other(), s.self.CellID()) {
-			all.Go(func() {
-				_, _ = offerLoanMethod.Call(offering, s.config.Lenders.Node(n.NodeID()), s.self) // it is repeated anyway
-			})
+	for live, taken := true, true; live; live = pace.Tick(ctx, offerEvery) {
+		err := s.offerLoan(ctx)
+		if err != nil && taken && ctx.Err() == nil {
+			s.config.Logger.Warn("the other site takes no loan. If the master secret has been changed since this node "+
+				"was replaced, make its config again with lockvault node config FILE --lend", "error", err)
 		}
-		all.Wait()
-		cancel()
+		taken = err == nil
 	}
+}
+
+// offerLoan fails unless a node of the survivor has taken the offer. It then returns each node's error.
+func (s *Service) offerLoan(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, offerEvery)
+	defer cancel()
+	var all sync.WaitGroup
+	survivors := s.config.Lenders.Map().Members(s.self.SiteID().Other(), s.self.CellID())
+	outcomes := make([]error, len(survivors))
+	for i, n := range survivors {
+		all.Go(func() { _, outcomes[i] = offerLoanMethod.Call(ctx, s.config.Lenders.Node(n.NodeID()), s.self) })
+	}
+	all.Wait()
+	if slices.Contains(outcomes, nil) {
+		return nil
+	}
+	return errors.Join(outcomes...)
 }
 
 // loanOffer is a lender's last word.
