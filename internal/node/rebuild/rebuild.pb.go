@@ -1094,6 +1094,51 @@ func (x *Progress) GetDecided() uint64 {
 	return 0
 }
 
+// Missed is what a cell lacks of its twin's (level 5).
+type Missed struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Records       uint64                 `protobuf:"varint,10700,opt,name=records,proto3" json:"records,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Missed) Reset() {
+	*x = Missed{}
+	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Missed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Missed) ProtoMessage() {}
+
+func (x *Missed) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_node_rebuild_rebuild_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Missed.ProtoReflect.Descriptor instead.
+func (*Missed) Descriptor() ([]byte, []int) {
+	return file_internal_node_rebuild_rebuild_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Missed) GetRecords() uint64 {
+	if x != nil {
+		return x.Records
+	}
+	return 0
+}
+
 var File_internal_node_rebuild_rebuild_proto protoreflect.FileDescriptor
 
 const file_internal_node_rebuild_rebuild_proto_rawDesc = "" +
@@ -1164,7 +1209,9 @@ const file_internal_node_rebuild_rebuild_proto_rawDesc = "" +
 	"\x05begun\x18\x01 \x01(\x04R\x05begun\":\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05fence\x18\x01 \x01(\x04R\x05fence\x12\x18\n" +
-	"\adecided\x18\x02 \x01(\x04R\adecided*7\n" +
+	"\adecided\x18\x02 \x01(\x04R\adecided\"#\n" +
+	"\x06Missed\x12\x19\n" +
+	"\arecords\x18\xccS \x01(\x04R\arecords*7\n" +
 	"\x05Stage\x12\n" +
 	"\n" +
 	"\x06CLOSED\x10\x00\x12\v\n" +
@@ -1185,7 +1232,7 @@ func file_internal_node_rebuild_rebuild_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_node_rebuild_rebuild_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_node_rebuild_rebuild_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_node_rebuild_rebuild_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_node_rebuild_rebuild_proto_goTypes = []any{
 	(Stage)(0),                  // 0: lockvault.rebuild.Stage
 	(*Nothing)(nil),             // 1: lockvault.rebuild.Nothing
@@ -1205,20 +1252,21 @@ var file_internal_node_rebuild_rebuild_proto_goTypes = []any{
 	(*CycleRequest)(nil),        // 15: lockvault.rebuild.CycleRequest
 	(*CycleReply)(nil),          // 16: lockvault.rebuild.CycleReply
 	(*Progress)(nil),            // 17: lockvault.rebuild.Progress
-	(*audit.Seal)(nil),          // 18: lockvault.audit.Seal
-	(*catalog.SourceHolds)(nil), // 19: lockvault.catalog.SourceHolds
-	(*Backed)(nil),              // 20: lockvault.rebuild.Backed
-	(*catalog.Command)(nil),     // 21: lockvault.catalog.Command
-	(*escrow.Deposit)(nil),      // 22: lockvault.escrow.Deposit
+	(*Missed)(nil),              // 18: lockvault.rebuild.Missed
+	(*audit.Seal)(nil),          // 19: lockvault.audit.Seal
+	(*catalog.SourceHolds)(nil), // 20: lockvault.catalog.SourceHolds
+	(*Backed)(nil),              // 21: lockvault.rebuild.Backed
+	(*catalog.Command)(nil),     // 22: lockvault.catalog.Command
+	(*escrow.Deposit)(nil),      // 23: lockvault.escrow.Deposit
 }
 var file_internal_node_rebuild_rebuild_proto_depIdxs = []int32{
 	0,  // 0: lockvault.rebuild.StandingRequest.unless:type_name -> lockvault.rebuild.Stage
 	0,  // 1: lockvault.rebuild.Standing.stage:type_name -> lockvault.rebuild.Stage
-	18, // 2: lockvault.rebuild.Outline.trail_seal:type_name -> lockvault.audit.Seal
-	19, // 3: lockvault.rebuild.Outline.holds:type_name -> lockvault.catalog.SourceHolds
-	20, // 4: lockvault.rebuild.Outline.backed:type_name -> lockvault.rebuild.Backed
-	21, // 5: lockvault.rebuild.CopyReply.commands:type_name -> lockvault.catalog.Command
-	22, // 6: lockvault.rebuild.Deposits.deposits:type_name -> lockvault.escrow.Deposit
+	19, // 2: lockvault.rebuild.Outline.trail_seal:type_name -> lockvault.audit.Seal
+	20, // 3: lockvault.rebuild.Outline.holds:type_name -> lockvault.catalog.SourceHolds
+	21, // 4: lockvault.rebuild.Outline.backed:type_name -> lockvault.rebuild.Backed
+	22, // 5: lockvault.rebuild.CopyReply.commands:type_name -> lockvault.catalog.Command
+	23, // 6: lockvault.rebuild.Deposits.deposits:type_name -> lockvault.escrow.Deposit
 	7,  // [7:7] is the sub-list for method output_type
 	7,  // [7:7] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
@@ -1239,7 +1287,7 @@ func file_internal_node_rebuild_rebuild_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_node_rebuild_rebuild_proto_rawDesc), len(file_internal_node_rebuild_rebuild_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

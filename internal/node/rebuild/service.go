@@ -122,6 +122,9 @@ type Service struct {
 	grew       pace.Bell              // the cell has gained a pack
 	lacks      pace.Bell              // there may be keys or packs to fetch
 
+	// twinMayLack is set from this node's comparison until the twin has said that it lacks none of the cell's records.
+	twinMayLack atomic.Bool
+
 	keeping pace.Lock // is held to replace the copies of holds
 	// hasAllHolds is set once enough nodes have shown this one their copies of lone holds.
 	hasAllHolds atomic.Bool
@@ -219,6 +222,9 @@ func (s *Service) Report(report *api.NodeReport) {
 	report.TookAlone = s.Mark.Value().Alone > 0 && s.Peers.Map().Level() >= vault.GuardLevel
 	if report.Cell != nil {
 		report.Cell.MarksNeeded = s.marksNeededHere()
+	}
+	if s.twinMayLack.Load() {
+		report.Problems = append(report.Problems, "Its cell has started, and its twin may lack some of its records.")
 	}
 	if problem := s.unadopted.Load(); problem != nil {
 		report.Problems = append(report.Problems, *problem)

@@ -1,0 +1,44 @@
+package rebuild
+
+import (
+	"context"
+	"time"
+
+	"github.com/lockvault/lockvault/internal/base/pace"
+	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
+)
+
+// A comparison gives a cell all that its twin has, and gives the twin nothing. A twin that runs on finds what it lacks
+// only at its next look (ahead.go). Until then some backups may be at one site, so the cluster is not healthy (R16).
+
+// askRest keeps the searches of a twin that goes on lacking records to a small share of its time.
+const askRest = 10
+
+var missedCall = wire.NewMethod[Nothing, Missed]("rebuild.missed", vault.RoleNode, wire.Ordinary)
+
+func (s *Service) serveMissed(ctx context.Context, _ *vault.Identity, _ *Nothing) (*Missed, error) {
+	missed, err := s.findMissed(ctx)
+	if err != nil {
+		return nil, vault.Rekind(vault.Unavailable, err)
+	}
+	return &Missed{Records: uint64(missed.count)}, nil
+}
+
+// awaitTwin runs on the node that has made the comparison, and returns once the twin lacks none of this cell's records.
+func (s *Service) awaitTwin(ctx context.Context) {
+	for pause := firstPause; s.twinMayLack.Load(); pause = min(2*pause, watchGap) {
+		began, rest := time.Now(), pause
+		reply, err := callAtLength(ctx, missedCall, s.twin(), &Nothing{})
+		if err == nil && reply.Records == 0 {
+			s.twinMayLack.Store(false)
+			return
+		}
+		if err == nil {
+			rest = max(pause, askRest*time.Since(began))
+		}
+		if !pace.Sleep(ctx, rest) {
+			return
+		}
+	}
+}
