@@ -220,6 +220,8 @@ func (n *node) openSettings() (err error) {
 		ReachLevel: n.level.Reach,
 		Dial:       n.peers.Dial,
 		OpenKeys:   n.config.OpenKeys,
+
+		MergeHistories: n.config.MergeHistories,
 		OnChange: func(m *site.Map) {
 			if n.config.Lend {
 				return

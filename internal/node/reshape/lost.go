@@ -169,6 +169,9 @@ func (s *Service) remembered(ctx context.Context, cell vault.CellID, request []b
 func readsEverything(status *api.CellStatus) error {
 	doubt := vault.Errorf(vault.Unavailable, "it has no leader")
 	for _, node := range status.Nodes {
+		if node.Report.GetRift() {
+			return vault.Errorf(vault.Unavailable, "it lacks the backups of another history, whose nodes have returned")
+		}
 		if cell := node.Report.GetCell(); cell.MissingBesidesLosses() > vault.CellFailures {
 			return vault.Errorf(vault.Unavailable, "it can read too few shards of some packs or keys")
 		} else if cell != nil {

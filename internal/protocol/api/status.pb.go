@@ -72,7 +72,9 @@ type NodeReport struct {
 	// Not 0 if it may be on the wrong disk. Each such disk has its own number.
 	Doubt uint64 `protobuf:"varint,10000,opt,name=doubt,proto3" json:"doubt,omitempty"`
 	// Its disk is too full even for the pack of a redaction, which may use some of the headroom.
-	NoUrgentRoom  bool `protobuf:"varint,10001,opt,name=no_urgent_room,json=noUrgentRoom,proto3" json:"no_urgent_room,omitempty"`
+	NoUrgentRoom bool `protobuf:"varint,10001,opt,name=no_urgent_room,json=noUrgentRoom,proto3" json:"no_urgent_room,omitempty"`
+	// It has lately refused the map of another history, since a merge would drop a master secret or nodes.
+	Rift          bool `protobuf:"varint,10700,opt,name=rift,proto3" json:"rift,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -327,6 +329,13 @@ func (x *NodeReport) GetDoubt() uint64 {
 func (x *NodeReport) GetNoUrgentRoom() bool {
 	if x != nil {
 		return x.NoUrgentRoom
+	}
+	return false
+}
+
+func (x *NodeReport) GetRift() bool {
+	if x != nil {
+		return x.Rift
 	}
 	return false
 }
@@ -630,7 +639,7 @@ var File_internal_protocol_api_status_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_status_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/protocol/api/status.proto\x12\rlockvault.api\x1a#internal/protocol/api/restore.proto\"\x88\b\n" +
+	"\"internal/protocol/api/status.proto\x12\rlockvault.api\x1a#internal/protocol/api/restore.proto\"\x9d\b\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
@@ -674,7 +683,8 @@ const file_internal_protocol_api_status_proto_rawDesc = "" +
 	"took_alone\x18\x98\a \x01(\bR\ttookAlone\x12\x15\n" +
 	"\x05rival\x18\x99\a \x01(\bR\x05rival\x12\x15\n" +
 	"\x05doubt\x18\x90N \x01(\x04R\x05doubt\x12%\n" +
-	"\x0eno_urgent_room\x18\x91N \x01(\bR\fnoUrgentRoom\"\xcc\b\n" +
+	"\x0eno_urgent_room\x18\x91N \x01(\bR\fnoUrgentRoom\x12\x13\n" +
+	"\x04rift\x18\xccS \x01(\bR\x04rift\"\xcc\b\n" +
 	"\n" +
 	"CellReport\x12\x18\n" +
 	"\abackups\x18\x01 \x01(\x04R\abackups\x12!\n" +

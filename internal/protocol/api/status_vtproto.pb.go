@@ -53,6 +53,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.Rival = m.Rival
 	r.Doubt = m.Doubt
 	r.NoUrgentRoom = m.NoUrgentRoom
+	r.Rift = m.Rift
 	if rhs := m.Problems; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -166,6 +167,20 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Rift {
+		i--
+		if m.Rift {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x9c
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.NoUrgentRoom {
 		i--
@@ -801,6 +816,9 @@ func (m *NodeReport) SizeVT() (n int) {
 		n += 3 + protohelpers.SizeOfVarint(uint64(m.Doubt))
 	}
 	if m.NoUrgentRoom {
+		n += 4
+	}
+	if m.Rift {
 		n += 4
 	}
 	n += len(m.unknownFields)
@@ -1684,6 +1702,26 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NoUrgentRoom = bool(v != 0)
+		case 10700:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rift", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Rift = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3149,6 +3187,26 @@ func (m *NodeReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.NoUrgentRoom = bool(v != 0)
+		case 10700:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rift", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Rift = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

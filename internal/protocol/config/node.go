@@ -52,6 +52,10 @@ type Node struct {
 	// Lend has a replaced node read chunks for the survivor, and do nothing else. It gains chunks that the survivor has lost. Off, since
 	// such a node serves no client. Turn it on when a copy ends with lost packs. See journal/bugs/F166-old-disks-gave-no-merged-pack.md.
 	Lend bool `json:"-"`
+	// MergeHistories lets the node merge two parted histories although that drops nodes. It gains one cluster with the
+	// backups of both. Off, since what only those nodes have is lost. Turn it on if they are gone, or are two of a cell
+	// at most. See journal/histories-that-cannot-merge.md.
+	MergeHistories bool `json:"-"`
 	// Dir is the folder that the config was loaded from, if any.
 	Dir string `json:"-"`
 }

@@ -196,6 +196,7 @@ func (j *judge) steps() (steps []string) {
 			steps = append(steps, fmt.Sprintf(format, args...))
 		}
 	}
+	step(j.rift, `Wipe and replace nothing before you have read "If the histories cannot be merged" in the runbook.`)
 	step(j.rival, `Choose which cluster stays, and follow "Two clusters" in the runbook.`)
 	step(j.Verdict == DataLost, `Run "lockvault check" to name the damaged backups, and back their sources up again.`)
 	step(j.anySite(func(s Site) bool { return s.LostPacks > 0 }), `If a cell or a site was lately replaced, wipe none of its old disks. `+

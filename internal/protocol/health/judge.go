@@ -32,6 +32,7 @@ type judge struct {
 	unmarked       bool // some node cannot write its high-water mark
 	oldDisks       bool // some cell is closed until it gets its right disks, its twin or an operator's word
 	rival          bool // replaced nodes run on as a second cluster
+	rift           bool // two histories have met that cannot be merged
 	erasuresWait   bool // some cell with backups has too many nodes down or unmarked to destroy a key
 	redactionsWait bool // some cell has too few nodes with room for a redaction's pack
 	nodeProblems   []string
@@ -192,6 +193,7 @@ func (j *judge) node(s *Site, node *api.NodeStatus) {
 	s.NodesUp++
 	j.unwritable, j.oldDisks = j.unwritable || r.Unwritable, j.oldDisks || r.OldDisks
 	j.unmarked, j.rival = j.unmarked || r.Unmarked, j.rival || r.Rival
+	j.rift = j.rift || r.Rift
 	if !r.CaughtUp {
 		s.NodesCatchingUp = append(s.NodesCatchingUp, node.Name)
 	}

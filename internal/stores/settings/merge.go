@@ -81,6 +81,7 @@ func shapeOf(m *site.Map) *site.Map {
 }
 
 // shape cannot unite the nodes of both, since an ID may stand for two. It takes those of the map that has gone further.
+// A node first checks that no backup depends on the others: see checkNodes.
 func (p parted) shape() *site.Map {
 	lastEdit := func(m *site.Map) uint64 {
 		return latest(slices.DeleteFunc(slices.Clone(lineageOf(m).Edits), func(e *site.Step) bool { return e.GetPart() != shapePart })).GetVersion()

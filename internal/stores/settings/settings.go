@@ -47,6 +47,8 @@ type Config struct {
 	Open func() bool
 	// OpenKeys returns the keys of a generation and of all before it, or nil if this node cannot open them.
 	OpenKeys func(*site.Generation) []keyring.Keys
+	// MergeHistories is the operator's word that a merge may drop nodes. The others follow, since its map covers theirs.
+	MergeHistories bool
 	// Dial reaches a node that the map no longer lists.
 	Dial func(*site.Node) (to wire.Caller, done func())
 }
@@ -62,6 +64,7 @@ type Service struct {
 	confirmations *batch.Batcher[struct{}, struct{}]
 	lease         lease
 	split         splitWatch
+	rift          atomic.Pointer[rift]
 
 	taking pace.Lock
 	saved  uint64 // the version that a restart would find
@@ -126,7 +129,7 @@ func (s *Service) takeFrom(sender vault.NodeID, m *site.Map) error {
 		if err := m.Check(); err != nil {
 			return err
 		}
-		if err := cmp.Or(checkSide(s.Map(), m, s.config.Peers.Self(), sender), s.checkSecret(m)); err != nil {
+		if err := cmp.Or(checkSide(s.Map(), m, s.config.Peers.Self(), sender), s.checkMergeable(sender, m)); err != nil {
 			return err
 		}
 		m = meet(s.Map(), m)

@@ -48,7 +48,7 @@ func checkSide(own, sent *site.Map, self *site.Node, sender vault.NodeID) error 
 
 // isForeign reports whether take has refused a map as another cluster's. Its sender's records are that cluster's too.
 func isForeign(err error) bool {
-	return errors.Is(err, errSplit) || errors.Is(err, errOtherSecret) || errors.Is(err, errLostSecret)
+	return errors.Is(err, errSplit) || IsRift(err) || errors.Is(err, errLostSecret)
 }
 
 // MayCall reports whether a node that m has yet to list may make a call. After a replacement of a cell 0 it could be

@@ -154,8 +154,9 @@ func (s *Service) findRival(ctx context.Context, m *site.Map, patience time.Dura
 	return found.Load()
 }
 
-// Report tells of a second cluster.
+// Report tells of a second cluster, and of a history that cannot be merged.
 func (s *Service) Report(report *api.NodeReport) {
+	s.reportRift(report)
 	if report.Leader && s.split.found.Load() {
 		report.Rival = true
 		report.Problems = append(report.Problems,

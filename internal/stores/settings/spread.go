@@ -255,8 +255,8 @@ func (s *Service) poll(ctx context.Context) error {
 		return errors.Join(err, s.fetch(ctx, peers.Cell(self.SiteID(), 0)))
 	}
 	logged, logErr := s.readLog()
-	if logErr == nil && errors.Is(s.checkSecret(logged), errOtherSecret) {
-		logErr = errOtherSecret // the log cannot tell whose rotation is the true one, and would take the further
+	if refusal := s.checkMergeable(0, logged); IsRift(refusal) {
+		logErr = refusal // the log would merge the two all the same
 	}
 	if m := s.Map(); logErr == nil && m.Version > max(logged.GetVersion(), 1) { // every config has the first
 		_, logErr = s.servePropose(ctx, nil, &Command{Map: m})

@@ -166,8 +166,8 @@ func (s *Service) level(ctx context.Context, sites []vault.Site, request *reques
 	used := false
 	for i, at := range slices.Backward(sites) {
 		reply, err := fetchMethod.Call(ctx, s.config.Peers.Cell(at, 0), &FetchRequest{Logged: true, Request: request})
-		if errors.Is(s.checkSecret(reply.GetMap()), errOtherSecret) {
-			err = errOtherSecret
+		if refusal := s.checkMergeable(vault.NodeID(reply.GetNode()), reply.GetMap()); IsRift(refusal) {
+			err = refusal
 		}
 		if err == nil && request.GetTicket() != nil { // its credential is to be judged by both sites' revocations
 			err = s.pullRecords(ctx, vault.NodeID(reply.Node), reply.Records)
