@@ -63,6 +63,7 @@ type Config struct {
 	CopySpare func(ctx context.Context, from wire.Caller) error
 	Settings  interface {
 		Refresh(ctx context.Context, from wire.Caller) error
+		MarkFork(ctx context.Context) error
 		Made(d *escrow.Deposit) bool
 		Void(ctx context.Context, deposits []*escrow.Deposit) (command []byte, err error)
 	}

@@ -25,20 +25,19 @@ func (s *Service) serveMissed(ctx context.Context, _ *vault.Identity, _ *Nothing
 	return &Missed{Records: uint64(missed.count)}, nil
 }
 
-// awaitTwin runs on the node that has made the comparison, and returns once the twin lacks none of this cell's records.
-func (s *Service) awaitTwin(ctx context.Context) {
-	for pause := firstPause; s.twinMayLack.Load(); pause = min(2*pause, watchGap) {
+// awaitTwin returns true once the twin lacks none of this cell's records, and false if ctx ends first.
+func (s *Service) awaitTwin(ctx context.Context) bool {
+	for pause := firstPause; ; pause = min(2*pause, watchGap) {
 		began, rest := time.Now(), pause
 		reply, err := callAtLength(ctx, missedCall, s.twin(), &Nothing{})
 		if err == nil && reply.Records == 0 {
-			s.twinMayLack.Store(false)
-			return
+			return true
 		}
 		if err == nil {
 			rest = max(pause, askRest*time.Since(began))
 		}
 		if !pace.Sleep(ctx, rest) {
-			return
+			return false
 		}
 	}
 }

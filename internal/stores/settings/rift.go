@@ -2,6 +2,7 @@ package settings
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -102,6 +103,14 @@ func droppedBy(made, m *site.Map) []*site.Node {
 func sameMachine(a, b *site.Node) bool {
 	return b != nil && a.Site == b.Site && a.Cell == b.Cell && a.Name == b.Name && a.Address == b.Address &&
 		bytes.Equal(a.Disk, b.Disk)
+}
+
+// MarkFork adds a step to the map's lineage, and changes nothing else. A map from any other history has then parted
+// from it. A cell that has not gone back may have a newer map, so that is taken up first.
+func (s *Service) MarkFork(ctx context.Context) error {
+	s.MergeWithCells(ctx)
+	_, err := s.Update(ctx, nil, func(*site.Map) error { return nil })
+	return err
 }
 
 // reportRift has only leaders speak, so that status has one line for each cell.

@@ -185,8 +185,8 @@ func TestNO2_NoMergeDropsTheNodesThatAHistoryRunsOn(t *testing.T) {
 		"the live history has gone further": func(s *nodetest.Steered) (other, live func()) {
 			return replacing(s, west, 3), replacing(s, east, 4)
 		},
-		"only the returning history has replaced nodes": func(s *nodetest.Steered) (other, live func()) {
-			return replacing(s, east, 3), func() { s.SetPolicy(1000*time.Hour, 0) }
+		"the live history has left the map alone": func(s *nodetest.Steered) (other, live func()) {
+			return replacing(s, east, 3), func() {}
 		},
 		"the returning history has changed the secret": func(s *nodetest.Steered) (other, live func()) {
 			return rotating(s), replacing(s, east, 3)
