@@ -154,6 +154,9 @@ func (j *judge) works() string {
 			restores += fmt.Sprintf(" That leaves out any which %s has parked.", s.Name)
 		}
 	}
+	if j.rift {
+		restores += " That leaves out those which only the other history has."
+	}
 	switch {
 	case j.Writable && j.rival:
 		return restores + " New backups and locks work. Nothing is erased, expires or is swept while the second cluster runs."
