@@ -131,6 +131,7 @@ the design moves on, so it may describe code that has gone. The last column says
 | --- | --- | --- |
 | [Keyed records at two sites](two-site-records.md) | Intent, decision and outcome, over records that merge by one rule. A cancellation is a write. | |
 | [Old and empty disks](old-disks.md) | Every start assumes an old disk. Cells have seven voters, and nodes keep high-water marks. | |
+| [Histories that cannot be merged](histories-that-cannot-merge.md) | A merge that would drop a secret, or nodes that a site runs on, is refused. | |
 | [Catching up from the twin](rebuild.md) | A cell that was wholly down compares itself with its twin before it answers. | |
 | [The tiebreaker](tiebreaker.md) | A folder outside both sites gives a replacement its turn, and the nodes check the claim. | |
 | [Choosing a node](client-failover.md) | The client races connections after a delay, and never sends one call to two nodes at once. | |

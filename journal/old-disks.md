@@ -210,7 +210,7 @@ If both sites go back to images of whole machines and serve, and newer disks the
 | One case's reference was opened | It has the paths and sources of both. It is open unless both had closed it. Of two closings the later stays. | |
 | One made a backup, and the other closed a case of its source | The backup returns, and the case is [reopened](../docs/erasure-requests.md#a-case-that-is-reopened). | Check `case list`, and give the case its paths again. |
 | The audit trail | It has the entries of both, and then `trail-forked`. | `audit verify` fails until `--since` is past that entry. |
-| Nodes or cells | Only one history's stay. | Check `status`, and add the other's again. |
+| Nodes or cells | Only one history's stay. The merge is [refused](histories-that-cannot-merge.md) if a site runs on the other's. | Check `status`, and add the other's again. |
 
 Suppose that a change to the map or to a case exited 6, and that the first site then ran on disks which lack it. That change never takes effect, even if the disks that have it return. The audit trail then shows it, followed by the same entry as refused.
 
