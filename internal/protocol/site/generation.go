@@ -27,8 +27,8 @@ func (g *Generation) Changing() bool { return g.GetInForce() < g.GetNumber() }
 func (g *Generation) Unfinished() bool { return g.GetNumber() > 0 && !g.Complete }
 
 // Further returns the one of two that has come further. Either may be nil. A secret comes into force only once both
-// sites have it, so of two rivals with one number the loser has sealed nothing. That holds only within one history: nodes
-// refuse to merge two that have each brought a secret into force.
+// sites have it, so of two rivals with one number the loser has sealed nothing. That holds only within one history:
+// nodes refuse to merge two that have each brought a secret into force.
 func (g *Generation) Further(other *Generation) *Generation {
 	if g == nil || other == nil {
 		return cmp.Or(g, other)

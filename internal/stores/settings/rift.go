@@ -117,7 +117,7 @@ func (s *Service) MarkFork(ctx context.Context) error {
 func (s *Service) reportRift(report *api.NodeReport) {
 	if last := s.rift.Load(); report.Leader && last.isRecent() {
 		report.Rift = true
-		report.Problems = append(report.Problems,
-			fmt.Sprintf("Nodes with another history of the cluster have returned, and it is not merged: %v.", last.cause))
+		const problem = "Nodes with another history of the cluster have returned, and it is not merged: %v."
+		report.Problems = append(report.Problems, fmt.Sprintf(problem, last.cause))
 	}
 }
