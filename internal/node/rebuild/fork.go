@@ -36,11 +36,11 @@ func (st *starter) markFork(ctx context.Context) {
 
 // finish ends the work of the node that has made its cell's comparison. Status waits for the first try to mark a fork.
 func (st *starter) finish(ctx context.Context) {
-	if !st.twinMayLack.Load() || !st.awaitTwin(ctx) {
+	if st.twinLacks.Load() == nil || !st.awaitTwin(ctx) {
 		return
 	}
 	st.markFork(ctx)
-	st.twinMayLack.Store(false)
+	st.twinLacks.Store(nil)
 	for st.forked && pace.Sleep(ctx, markForkPause) {
 		st.markFork(ctx)
 	}

@@ -1096,8 +1096,10 @@ func (x *Progress) GetDecided() uint64 {
 
 // Missed is what a cell lacks of its twin's (level 5).
 type Missed struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Records       uint64                 `protobuf:"varint,10700,opt,name=records,proto3" json:"records,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Records uint64                 `protobuf:"varint,10700,opt,name=records,proto3" json:"records,omitempty"`
+	// One of them, in words.
+	Example       string `protobuf:"bytes,10701,opt,name=example,proto3" json:"example,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1137,6 +1139,13 @@ func (x *Missed) GetRecords() uint64 {
 		return x.Records
 	}
 	return 0
+}
+
+func (x *Missed) GetExample() string {
+	if x != nil {
+		return x.Example
+	}
+	return ""
 }
 
 var File_internal_node_rebuild_rebuild_proto protoreflect.FileDescriptor
@@ -1209,9 +1218,10 @@ const file_internal_node_rebuild_rebuild_proto_rawDesc = "" +
 	"\x05begun\x18\x01 \x01(\x04R\x05begun\":\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05fence\x18\x01 \x01(\x04R\x05fence\x12\x18\n" +
-	"\adecided\x18\x02 \x01(\x04R\adecided\"#\n" +
+	"\adecided\x18\x02 \x01(\x04R\adecided\">\n" +
 	"\x06Missed\x12\x19\n" +
-	"\arecords\x18\xccS \x01(\x04R\arecords*7\n" +
+	"\arecords\x18\xccS \x01(\x04R\arecords\x12\x19\n" +
+	"\aexample\x18\xcdS \x01(\tR\aexample*7\n" +
 	"\x05Stage\x12\n" +
 	"\n" +
 	"\x06CLOSED\x10\x00\x12\v\n" +

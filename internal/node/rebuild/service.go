@@ -123,8 +123,8 @@ type Service struct {
 	grew       pace.Bell              // the cell has gained a pack
 	lacks      pace.Bell              // there may be keys or packs to fetch
 
-	// twinMayLack is set from this node's comparison until the twin has said that it lacks none of the cell's records.
-	twinMayLack atomic.Bool
+	// twinLacks is the problem to report from this node's comparison until the twin lacks none of the cell's records.
+	twinLacks atomic.Pointer[string]
 
 	keeping pace.Lock // is held to replace the copies of holds
 	// hasAllHolds is set once enough nodes have shown this one their copies of lone holds.
@@ -224,8 +224,8 @@ func (s *Service) Report(report *api.NodeReport) {
 	if report.Cell != nil {
 		report.Cell.MarksNeeded = s.marksNeededHere()
 	}
-	if s.twinMayLack.Load() {
-		report.Problems = append(report.Problems, "Its cell has started, and its twin may lack some of its records.")
+	if problem := s.twinLacks.Load(); problem != nil {
+		report.Problems = append(report.Problems, *problem)
 	}
 	if problem := s.unadopted.Load(); problem != nil {
 		report.Problems = append(report.Problems, *problem)

@@ -2,6 +2,7 @@ package rebuild
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/pace"
@@ -17,12 +18,19 @@ const askRest = 10
 
 var missedCall = wire.NewMethod[Nothing, Missed]("rebuild.missed", vault.RoleNode, wire.Ordinary)
 
+// doubtTwin ends a comparison. Nodes of an earlier release cannot be asked what they lack.
+func (s *Service) doubtTwin() {
+	if s.Peers.Map().Level() >= vault.ProofLevel {
+		s.twinLacks.Store(new("Its cell has started, and its twin may lack some of its records."))
+	}
+}
+
 func (s *Service) serveMissed(ctx context.Context, _ *vault.Identity, _ *Nothing) (*Missed, error) {
 	missed, err := s.findMissed(ctx)
 	if err != nil {
 		return nil, vault.Rekind(vault.Unavailable, err)
 	}
-	return &Missed{Records: uint64(missed.count)}, nil
+	return &Missed{Records: uint64(missed.count), Example: missed.last}, nil
 }
 
 // awaitTwin returns true once the twin lacks none of this cell's records, and false if ctx ends first.
@@ -34,6 +42,8 @@ func (s *Service) awaitTwin(ctx context.Context) bool {
 			return true
 		}
 		if err == nil {
+			const problem = "Its twin lacks %d of its cell's records, such as %s."
+			s.twinLacks.Store(new(fmt.Sprintf(problem, reply.Records, reply.Example)))
 			rest = max(pause, askRest*time.Since(began))
 		}
 		if !pace.Sleep(ctx, rest) {

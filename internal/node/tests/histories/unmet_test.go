@@ -31,7 +31,7 @@ func TestNO3_NoClusterIsHealthyUntilItsHistoriesHaveMet(t *testing.T) {
 		})
 		s.Boot(west)
 		require.Error(t, s.Client("").WaitHealthy(t.Context(), 20*time.Second))
-		s.RequireProblem("", "its twin may lack some of its records")
+		s.RequireProblem("", id.String())
 
 		s.Steer(nil)
 		s.Healthy()
