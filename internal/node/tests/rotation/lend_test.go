@@ -33,7 +33,8 @@ func TestNO5_ReplacedNodesLendAfterARotation(t *testing.T) {
 				added := h.Reshape(h.WithNodes(change, nodetest.West, 0, config.MinCellNodes))
 				h.BootAndSettle(added)
 				require.NoError(t, h.Secrets.Save(h.file))
-				require.NoError(t, h.rotate(h.Ctx, client.RotateOptions{}))
+				// Disks that have lacked shards hold up the end of a rotation, but the old keys are shut out before that.
+				require.NoError(t, h.rotate(h.Ctx, client.RotateOptions{NoWait: true}))
 
 				for _, m := range west {
 					m.Config.Lend = true
