@@ -16,15 +16,22 @@ import (
 // of those patterns, so the run by hand takes them too, and joins the job's line (R17).
 
 // ownPatterns returns those of a backup's patterns that come before the agent's, and whether it has the agent's.
+// Those are the last: the secret folders, and then any other ways to them.
 func ownPatterns(all [][]byte) (own [][]byte, byAgent bool) {
 	for i, pattern := range slices.Backward(all) {
 		onUnix := string(pattern) == "/etc/lockvault" && i+1 < len(all) && string(all[i+1]) == "/run/credentials"
-		onWindows := strings.HasSuffix(strings.ReplaceAll(string(pattern), `\`, "/"), "/Lockvault/private")
-		if onUnix || onWindows {
+		if onUnix || endsIn(pattern, "/Lockvault/private") {
 			return all[:i], true
+		}
+		if !endsIn(pattern, "/etc/lockvault") && !endsIn(pattern, "/run/credentials") {
+			break
 		}
 	}
 	return all, false
+}
+
+func endsIn(pattern []byte, folder string) bool {
+	return strings.HasSuffix(strings.ReplaceAll(string(pattern), `\`, "/"), folder)
 }
 
 // JoinedFilters returns the filters that a new backup's record is to have. They are its own, unless it is a run by hand of

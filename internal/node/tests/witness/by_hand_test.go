@@ -69,3 +69,25 @@ func TestF412_ACentralJobThatIsAlsoRunByHandIsOneJob(t *testing.T) {
 		require.Equal(t, last, normal.ID)
 	})
 }
+
+func TestTP2_AFullRunByHandJoinsNoJobThatExcludesMoreAfterTheSecrets(t *testing.T) {
+	for _, byHand := range []client.BackupOptions{named("nightly", full), accepting(full)} {
+		atBothLevels(t, noPeriods(), func(t *testing.T, w ward) {
+			w.write("docs/chart", 9000)
+			w.write("scans/scan", 1000)
+			srv, cron := client.Paths(w.top), named(byHand.Job, without("/etc/lockvault", "/run/credentials", "scans"))
+			w.save(srv, cron)
+			whole := w.save(srv, byHand)
+			require.Equal(t, ids{whole, w.save(srv, cron)}, w.left())
+		})
+	}
+}
+
+func TestEX10_TheAgentMayExcludeOtherWaysToTheSecrets(t *testing.T) {
+	atBothLevels(t, noPeriods(), func(_ *testing.T, w ward) {
+		job := named("files", without("/etc/lockvault", "/run/credentials", "/host/etc/lockvault"))
+		both := w.emptySpool(job)
+		w.save(both, accepting(named("files", full)))
+		w.save(both, job)
+	})
+}
