@@ -10,7 +10,7 @@ A record proves that only by a `Link` that is `Compared`, and the zero value pro
 
 | The later backup is | It counts |
 | --- | --- |
-| Of the same line and name, with an unbroken chain of comparisons between them | At once. That is every ordinary night. |
+| Of the same line and name, with an unbroken chain of comparisons between them, and no other name in the line since | At once. That is every ordinary night. |
 | Of another line, dated, imported, redacted, from before level 4, or after a comparison that failed | Once `compare.Witnesses` has read both trees, as the expiry falls due |
 | Of another name, emptied by a redaction, imported where the earlier is not, or parked and not surely later | Never |
 

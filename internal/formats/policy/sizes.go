@@ -18,7 +18,8 @@ func (b Backup) hasShrunkFrom(other Backup) bool {
 // backup of its job. A dated one is held against the next too, since it may be the first that is left.
 // It returns the same slice if it marks none.
 func withFlawsBySize(backups []Backup) []Backup {
-	if !slices.ContainsFunc(backups, func(b Backup) bool { return b.Unweighed || b.Redacted }) && !hasSeveralJobs(backups) {
+	isForeign := func(b Backup) bool { return b.Unweighed || !b.Imported.IsZero() }
+	if !slices.ContainsFunc(backups, func(b Backup) bool { return isForeign(b) || b.Redacted }) && !hasSeveralJobs(backups) {
 		return backups
 	}
 	marked := slices.Clone(backups)
@@ -29,10 +30,12 @@ func withFlawsBySize(backups []Backup) []Backup {
 	before := map[string]Backup{}
 	for i, b := range backups {
 		job, isShared := b.jobName(), shared[b.lineName()]
-		if isShared && !hasFullSized[job] { // its job is just smaller than the other, so the mark says nothing
-			marked[i].Shrunk = false
+		full, known := before[job]
+		if isShared && (!hasFullSized[job] || known && !UnderHalf(b.Bytes, full.Bytes)) {
+			marked[i].Shrunk = false // its job is just smaller than the other, so the mark says nothing
 		}
-		if full, known := before[job]; known && (b.Unweighed || b.Redacted || isShared) && b.hasShrunkFrom(full) {
+		// A foreign backup may have come after those that are listed behind it.
+		if known && (b.Unweighed || b.Redacted || isShared || isForeign(full)) && b.hasShrunkFrom(full) {
 			marked[i].Shrunk = true
 		}
 		if !marked[i].Shrunk && !b.Emptied {

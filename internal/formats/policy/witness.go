@@ -42,8 +42,9 @@ type Evidence struct {
 // chain numbers the unbroken stretches of comparisons that a backup is in. Zero is none.
 type chain struct {
 	ofLine int
-	// ofJob ends where the job's name changes too. A backup's gaps are only the files that its predecessor had.
-	ofJob int
+	// isShared is set if another job has run in the line since. That one may have accepted a loss for itself, or missed a file
+	// in the meantime, and the backup which did so may have expired. Its newest stays, so this does not lapse.
+	isShared bool
 	// showsBreak is set in the backup at which a line's chain broke. Without it the chain would look whole.
 	showsBreak bool
 }
@@ -59,16 +60,30 @@ func EvidenceOf(backups []Backup) Evidence {
 		line := b.lineName()
 		last, follows := lastOf[line]
 		lastOf[line] = i
-		switch {
-		case !follows || b.Link == Broken:
-			e.chains[i] = chain{ofLine: i + 1, ofJob: i + 1, showsBreak: follows}
-		case b.Job != backups[last].Job:
-			e.chains[i] = chain{ofLine: e.chains[last].ofLine, ofJob: i + 1}
-		default:
-			e.chains[i] = chain{ofLine: e.chains[last].ofLine, ofJob: e.chains[last].ofJob}
+		if e.chains[i].ofLine = e.chains[last].ofLine; !follows || b.Link == Broken {
+			e.chains[i] = chain{ofLine: i + 1, showsBreak: follows}
 		}
 	}
+	e.markShared()
 	return e
+}
+
+// markShared finds the backups that another job's follow in their line.
+func (e Evidence) markShared() {
+	if !hasSeveralJobs(e.backups) {
+		return
+	}
+	nextOf := map[string]int{}
+	for i, b := range slices.Backward(e.backups) {
+		if b.Link == Unlinked {
+			continue
+		}
+		line := b.lineName()
+		if next, known := nextOf[line]; known {
+			e.chains[i].isShared = e.chains[next].isShared || e.backups[next].Job != b.Job
+		}
+		nextOf[line] = i
+	}
 }
 
 // For returns the witnesses of the backup at a place. It has none if no later backup could replace it.
@@ -130,12 +145,10 @@ func (e Evidence) proves(laterPlace, place int) bool {
 	switch {
 	case e.backups[place].Emptied:
 		return true
-	case ours.ofLine == 0 || later.Redacted: // a copy has its original's marks
+	case ours.ofLine == 0 || ours.isShared || later.Redacted: // a copy has its original's marks
 		return false
 	case later.Stream && later.Job != "": // only the manifests tell whether one command has made both
 		return false
-	case later.Incomplete:
-		return ours.ofJob == theirs.ofJob
 	}
 	return ours.ofLine == theirs.ofLine
 }

@@ -114,3 +114,46 @@ func TestEX6_AParkedBackupReplacesOnlyThoseThatItSurelyFollows(t *testing.T) {
 		require.Equal(t, name != "", slices.Contains(kept(t, backups, rules("UTC")), 0), name)
 	}
 }
+
+func TestTP3_NoChainProvesAWitnessOnceAnotherJobHasRunInItsLine(t *testing.T) {
+	backups := chained(5, func(_ int, b *Backup) { b.Job = "legal" })
+	backups[2].Job = "quick" // its earlier backup, between the first two, has expired
+	require.False(t, EvidenceOf(backups[:3]).For(0).Proven)
+	require.False(t, EvidenceOf(backups).For(1).Proven)
+	require.True(t, EvidenceOf(backups).For(3).Proven)
+}
+
+func TestTP8_ASmallerJobKeepsItsLastWholeDumpAndNotOnlyItsFirst(t *testing.T) {
+	sizes := []uint64{400, 1000, 400, 1000, 30, 400, 1000, 30, 20}
+	jobs := []string{"wiki", "orders", "wiki", "orders", "crm", "wiki", "orders", "crm", "wiki"}
+	backups := chained(len(sizes), func(i int, b *Backup) { b.Job, b.Bytes, b.Shrunk = jobs[i], sizes[i], i > 0 && sizes[i] < 500 })
+	require.Equal(t, ShrinkWindow, fatesOf(t, backups, rules("UTC"))[5].Age)
+	require.Contains(t, kept(t, backups, rules("UTC")), 5)
+}
+
+func TestLC1_AJobThatStaysShrunkSparesNoMoreOfTheOthers(t *testing.T) {
+	for name, apart := range map[string]func(*Backup){
+		"by name": func(b *Backup) { b.Job = "wiki" }, "by path": func(b *Backup) { b.Series = 2 },
+	} {
+		backups := chained(12, func(i int, b *Backup) {
+			if i%2 == 1 {
+				apart(b)
+			} else if i > 0 {
+				b.Bytes, b.Shrunk = 10, true
+			}
+		})
+		for i, fate := range fatesOf(t, backups, rules("UTC")) {
+			require.Equal(t, i > 2 && i < 10, fate.Expire && fate.Age < day, "%s: backup %d", name, i)
+		}
+	}
+}
+
+func TestLC2_OwnBackupsAreWeighedAgainstAForeignOneThatCameLater(t *testing.T) {
+	for _, isDated := range []bool{true, false} {
+		backups := chained(2, func(int, *Backup) {})
+		backups[0].Imported, backups[0].Link, backups[0].Unweighed = march.Add(day), Unlinked, isDated
+		require.Equal(t, []int{1}, kept(t, backups, rules("UTC")))
+		backups[1].Bytes = 20
+		require.Equal(t, []int{0, 1}, kept(t, backups, rules("UTC")))
+	}
+}

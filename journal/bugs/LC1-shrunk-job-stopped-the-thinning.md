@@ -1,0 +1,15 @@
+# LC1: One shrunk job stopped the thinning of its whole source
+
+Fixed in 0.9.0. Released in 0.8.0.
+
+**Found by** a tester (a model), with a model of the last copy, and then on the unchanged programs.
+
+**How it showed.** Two jobs took turns, and one shrank for good. Every later backup of both stayed for 30 days: 22 of 22, against 2 without the shrinking.
+
+**Cause.** Each shrunk backup spared whatever the source had saved before it, and stayed to show why.
+
+**Fix.** Only a job's first shrunk backup in a row does that (`spareUnshrunk`). Records that do not say their job are treated as before.
+
+**Cost.** None is known. The job's own last full-sized backup, and the others' last before the loss, stay as they did.
+
+**Tests.** `TestLC1_…` in `formats/policy`.
