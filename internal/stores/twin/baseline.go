@@ -3,6 +3,7 @@ package twin
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
@@ -11,6 +12,9 @@ import (
 )
 
 // Before a shrunk backup goes, the full-sized ones that it protects get a mark of their own: see catalog/baseline.go.
+
+// markPatience bounds how long a mark holds up the other site's commands.
+const markPatience = 5 * time.Second
 
 // markBaselines comes before a removal that no policy has planned. Only a backup's home can mark it.
 // The other site is asked by the call that sets owed locks, which a node of 0.8.0 answers too, though it marks nothing.
@@ -31,6 +35,16 @@ func (s *Service) markBaselinesForTwin(ctx context.Context, shrunk vault.BackupI
 		return err
 	}
 	return s.markOwn(ctx, view(s, func(r rsm.Reader) []*catalog.Backup { return catalog.GetBackup(r, shrunk).BaselinesToMark(r) }))
+}
+
+// markUnasked comes before this site agrees to the other's removal of a backup. A home that runs 0.8.0 asks for no mark.
+func (s *Service) markUnasked(ctx context.Context, shrunk *catalog.Backup, decide *catalog.Decide) error {
+	if decide.Cancel || decide.Intent.Age != nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, markPatience)
+	defer cancel()
+	return s.markOwn(ctx, view(s, shrunk.BaselinesToMark))
 }
 
 // markOwn marks those of some backups whose home this is.

@@ -87,7 +87,7 @@ func leavesNoCopy(in *catalog.Intent) bool {
 	return in.GetAction() == catalog.Action_EXPIRE || in.GetAction() == catalog.Action_ERASE && !in.Redacts
 }
 
-// cancelNeededRemovals is checkCopy at the twin, which may know what the home has yet to learn.
+// cancelNeededRemovals is checkCopy and markBaselines at the twin, which may know what the home has yet to learn.
 func (s *Service) cancelNeededRemovals(ctx context.Context, commands []*catalog.Command) {
 	for _, command := range commands {
 		decide := command.GetDecide()
@@ -95,7 +95,7 @@ func (s *Service) cancelNeededRemovals(ctx context.Context, commands []*catalog.
 			continue
 		}
 		b := view(s, func(r rsm.Reader) *catalog.Backup { return catalog.GetBackup(r, vault.BackupID(command.Id)) })
-		if refusal, err := s.checkCopy(ctx, b, decide.Intent); refusal != nil || err != nil {
+		if refusal, err := s.checkCopy(ctx, b, decide.Intent); refusal != nil || err != nil || s.markUnasked(ctx, b, decide) != nil {
 			decide.Cancel = true
 		}
 	}
