@@ -69,19 +69,56 @@ func (s *Service) othersAtOutset(ctx context.Context, request *api.BeginRequest,
 		return s.displaced(request.Source, line, last, nil)
 	}
 	relatives, _ := s.relatives(ctx, request.Source, line, request.Outline, nil)
+	own := request.Outline.Origin()
 	for _, r := range relatives {
-		others = append(others, r.Backup)
+		if !slices.ContainsFunc(relatives, func(heir *relative) bool { return heir.hasMountsOf(r, own) }) {
+			others = append(others, r.Backup)
+		}
 	}
 	return others
 }
 
-// checkDesertedElsewhere returns an emptiedError if a folder that is empty now had contents in another line's last backup.
+// hasMountsOf reports whether r's line was told of an older relative's mounts, as far as they lie in a new backup's paths.
+// It then has each of them still, even one that it excludes, unless it has accepted the loss.
+func (r *relative) hasMountsOf(older *relative, own api.Origin) bool {
+	if r.Order <= older.Order || r.Damaged {
+		return false
+	}
+	hasDisplaced := r.Line().SameSeries(older.Line()) && older.LeavesOutAll(r.Filters)
+	if !hasDisplaced && r.Place.GetBegan() <= older.Created {
+		return false
+	}
+	lacks := func(path string) bool { return !names(*r.origin, path) }
+	return r.origin == nil || !slices.ContainsFunc(sharedPaths(own, *cmp.Or(older.origin, &own)), lacks)
+}
+
+// lastOfOwnJob returns the last backup of a newcomer's job in its line, if another named job has run there since.
+// What that job has accepted does not count for this one. A run without a name may be this job's, by hand.
+func (s *Service) lastOfOwnJob(n Newcomer) *catalog.Backup {
+	job, passed := n.Manifest.Labels[api.JobLabel], false
+	for b := range s.latest(s.scopeOf(n.Source, n.Line), n.stored) {
+		switch {
+		case b.Job == job && passed:
+			return b
+		case b.Job == job || b.Job == "":
+			return nil
+		}
+		passed = true
+	}
+	return nil
+}
+
+// checkDesertedElsewhere returns an emptiedError if a folder that is empty now had contents in another line's last backup,
+// or in the job's own last where several share a line.
 // A line's first backup goes by the newest relative that names the folder, which may have accepted its loss.
 // A backup that cannot be read is passed over, since no policy lets another replace it unseen.
 func (s *Service) checkDesertedElsewhere(ctx context.Context, n Newcomer, last *catalog.Backup, relatives []*relative) error {
 	others := relatives
 	if last != nil {
 		for _, b := range s.displaced(n.Source, n.Line, last, n.stored) {
+			others = append(others, &relative{Backup: b})
+		}
+		if b := s.lastOfOwnJob(n); b != nil {
 			others = append(others, &relative{Backup: b})
 		}
 	}

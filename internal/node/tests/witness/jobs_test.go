@@ -10,6 +10,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -172,4 +173,48 @@ func expires(c *catalog.Command) bool {
 		}
 	}
 	return c.GetIntend().GetAction() == catalog.Action_EXPIRE
+}
+
+func TestTP3_OneJobAcceptsNoLossForAnotherOfTheSamePaths(t *testing.T) {
+	atBothLevels(t, noPeriods(), func(t *testing.T, w ward) {
+		legal, quick := named("legal", full), named("quick", full)
+		both := w.emptySpool(quick, legal)
+		good := w.Saved("east")[1]
+		w.save(both, accepting(quick))
+		w.requireRefused(both, legal)
+		w.save(both, quick)
+		w.save(both, accepting(legal))
+		w.save(both, quick)
+		w.save(both, legal)
+		require.Contains(t, w.left(), good)
+		require.Len(t, w.left(), 4, "each job's last with the folder, and its newest")
+	})
+}
+
+func TestTP10_TheLastWholeBackupIsMarkedThoughTheShrunkOnesHomeDoesNotAsk(t *testing.T) {
+	for _, keep := range []time.Duration{0, time.Second} {
+		atLevel(t, vault.LineLevel, noPeriods(), func(t *testing.T, w ward) {
+			w.Steer(func(h *nodetest.HeldCall) error {
+				if asked, _ := h.Request.(*api.ListRequest); h.Method == "twin.lock-owed" && asked.GetIdPrefix() != "" {
+					return nil // a home of 0.8.0 makes no such call
+				}
+				return h.Send()
+			})
+			srv := client.Paths(w.top)
+			w.write("other", 5000)
+			w.save(srv, full)
+			w.write("scan", 9000)
+			whole := w.save(srv, full)
+			require.Equal(t, ids{whole}, w.left())
+			w.remove("scan")
+			shrunk, err := w.try("west", srv, client.BackupOptions{Keep: client.Span{Duration: keep}})
+			require.NoError(t, err)
+			if keep == 0 {
+				require.NoError(t, w.Erase(shrunk.ID))
+			}
+			w.write("new", 5001)
+			w.save(srv, full)
+			require.Equal(t, ids{whole, w.save(srv, full)}, w.left())
+		})
+	}
 }

@@ -79,3 +79,50 @@ func TestEX1_AnotherLinesBackupIsNoWitnessIfItLacksAMount(t *testing.T) {
 		require.Equal(t, ids{w.save(srv, full)}, w.left(), "both jobs have accepted the loss")
 	})
 }
+
+func TestTP3_AJobKeepsItsLastCopyOfADiskThatAnotherHasRetired(t *testing.T) {
+	if !needtest.MayMount(t) {
+		return
+	}
+	atBothLevels(t, noPeriods(), func(t *testing.T, w ward) {
+		w.write("www/site", 9000)
+		srv, lose := client.Paths(w.top), w.addDisk("scans")
+		good := w.save(srv, named("legal", full))
+		lose()
+		w.save(srv, accepting(named("quick", full)))
+		require.Equal(t, ids{good, w.save(srv, named("legal", full)), w.save(srv, named("quick", full))}, w.left())
+		require.Contains(t, w.left(), good)
+	})
+}
+
+func TestTP4_NoEditOfAJobBringsBackARetiredDisk(t *testing.T) {
+	if !needtest.MayMount(t) {
+		return
+	}
+	atBothLevels(t, noPeriods(), func(_ *testing.T, w ward) {
+		w.write("srv/site", 9000)
+		w.write("etc/hosts", 100)
+		srv, lose := client.Paths(w.path("srv")), w.addDisk("srv/scans")
+		w.save(srv, full)
+		w.save(srv, without("*.tmp"))
+		lose()
+		w.save(srv, accepting(without("*.tmp")))
+		w.save(srv, without("*.tmp", "*.bak"))
+		w.save(client.Paths(w.path("srv"), w.path("etc")), without("*.iso"))
+		w.save(client.Paths(w.top), full)
+	})
+}
+
+func TestTP4_AnEditedJobExpectsADiskThatAnEarlierEditLeftOut(t *testing.T) {
+	if !needtest.MayMount(t) {
+		return
+	}
+	atBothLevels(t, noPeriods(), func(_ *testing.T, w ward) {
+		w.write("www/site", 9000)
+		srv, lose := client.Paths(w.top), w.addDisk("scans")
+		w.save(srv, full)
+		w.save(srv, without("scans"))
+		lose()
+		w.saveIncomplete(srv, without("*.tmp"))
+	})
+}
