@@ -1,6 +1,7 @@
 package needtest
 
 import (
+	"flag"
 	"os"
 	"os/exec"
 	"runtime"
@@ -39,6 +40,11 @@ func MayMount(t *testing.T) bool {
 		return true
 	}
 	again := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run", "^"+t.Name()+"$")
+	flag.Visit(func(f *flag.Flag) {
+		if !strings.HasPrefix(f.Name, "test.") { // the package's own, such as -seeds
+			again.Args = append(again.Args, "-"+f.Name+"="+f.Value.String())
+		}
+	})
 	var output strings.Builder
 	again.Env, again.Stdout, again.Stderr = append(os.Environ(), inside+"=1"), &output, &output
 	again.SysProcAttr = &syscall.SysProcAttr{
