@@ -79,6 +79,7 @@ the design moves on, so it may describe code that has gone. The last column says
 | [Holds and revocations at one site](one-site-holds.md) | A lone hold is a row that each removal is judged by, until an ordinary hold takes its place. | |
 | [Redaction](redaction.md) | The servers swap the copy for the original in one change, and close cases. | |
 | [When two changes of policy clash](policy-clash.md) | A change is compared by the name of the last edit, since restarts also raise the revision. | |
+| [A model of the last copy](last-copy-model.md) | A seeded test of policies, written from the manual alone. It finds EX1 to EX6 in 0.8.0, and found LC1 and LC2. | |
 | [Expiry by witness](expiry-by-witness.md) | A backup stays unless a later one is shown to replace it. Pairs that no record covers are compared as the expiry falls due. | |
 | [Retention policies](retention-policies.md) | A period keeps its first complete backup, and not its last. | |
 | [Audit events](audit-events.md) | The twin keeps each change's event with its verdict. | |
