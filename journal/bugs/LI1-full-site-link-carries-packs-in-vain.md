@@ -10,4 +10,4 @@ Open. 0.7.0 has it. Nothing that was saved is lost.
 
 **The fix that is left to try.** A transfer that advances has no deadline, and the bytes in flight are bounded for the site.
 
-**Test.** There is none yet.
+**Test.** `TestKnownBug_LI1_AFullLinkBetweenTheSitesCarriesPacksInVain` in `internal/node/tests/limits` has twelve backups of 2 MiB share 100 KiB/s. Two at a time keep its promise, and send nothing twice.

@@ -10,4 +10,4 @@ Open. 0.7.0 has it. Nothing that was saved is lost.
 
 **The fix that is left to try.** Halve the put after each broken one, and grow the patience with each.
 
-**Test.** There is none yet.
+**Test.** `TestKnownBug_LI2_ACrowdBehindAFullUplinkSendsItsDataAgainAndAgain` in `internal/node/tests/limits` has 24 machines share 2 Mbit/s, with a model of TCP's backoff. The link carries 72 MiB for 48, and they do not finish in time. Two at a time do. With twelve machines it did not show.

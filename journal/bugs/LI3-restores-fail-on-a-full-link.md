@@ -12,4 +12,4 @@ Open. 0.7.0 has it. The same command resumes the restore.
 
 **The fix that is left to try.** Silence proves nothing while the client still receives from other nodes, and a client opens fewer connections when they stall.
 
-**Test.** There is none yet.
+**Test.** `TestKnownBug_LI3_RestoresThroughAFullLinkFail` in `internal/node/tests/limits` has twelve machines share 2 Mbit/s, with a model of TCP's backoff. Two at a time keep its promise.

@@ -10,4 +10,4 @@ Open. Each wait ends by itself, and nothing that was saved is lost.
 | The link was cut while 14 dumps with `--park` committed. One to four said nothing, and exited 6 after 353 s. | `waitsOutCuts` in `internal/client/backup` does not look at `--park`. | With `--park`, an unknown outcome is told within seconds. |
 | With half of another cell down at its site, a backup exited 5 after 306 s. 0.7.0 has this too. | By reading, the commit surveys the inherited tree at its own site only, and fails as unavailable. The client repeats that, and never tries without a parent. | What a commit cannot read of what it inherits ends as stale within seconds. |
 
-**Test.** There is none yet.
+**Test.** Each row has a test whose name begins `TestKnownBug_LI4_`. That of `--park` is in `internal/node/tests/limits`, and the others are in `internal/node/tests/direct`.

@@ -10,4 +10,4 @@ Open. Nothing that was saved is lost.
 
 **The fix that is left to try.** When a dial fails, use a connection that is open to that site. Name the proxy in every error of a dial through it. Wait at a portal as when offline.
 
-**Test.** There is none yet.
+**Test.** `TestKnownBug_LI5_ARunningBackupGivesUpAtACaptivePortal` in `internal/node/tests/direct` shows the portal. A network that only drops packets for as long keeps its promise. The three faults of proxies have no test.

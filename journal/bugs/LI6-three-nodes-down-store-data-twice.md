@@ -10,4 +10,4 @@ Open. 0.7.0 has it. Only space is lost, for as long as those backups are kept.
 
 **The fix that is left to try.** Give the site the pack from its twin, or have the backup wait.
 
-**Test.** There is none yet.
+**Test.** `TestKnownBug_LI6_UnchangedDataIsStoredAgainWhileThreeOfTwelveNodesAreDown` in `internal/node/tests/limits`. It backs up just after the nodes stop. When it first waited 15 s, nothing was sent again, and that was not traced.

@@ -10,4 +10,4 @@ Open. The same command resumes the restore.
 
 **The fix that is left to try.** Clients wait for a cell that is catching up as for one that is choosing a leader. Splitting a range that differs would shorten the comparison.
 
-**Test.** There is none yet.
+**Test.** `TestKnownBug_LI8_TheReturnOfTheSecondSiteStopsRestores` in `internal/node/tests/limits` holds the comparison up for 73 s, in place of a million backups.

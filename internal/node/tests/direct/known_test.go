@@ -1,0 +1,104 @@
+package direct_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"io/fs"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/tools/knowntest"
+	"github.com/lockvault/lockvault/internal/tools/nodetest"
+)
+
+// A mount and a block device both read through OpenFS.
+func TestKnownBug_LI4_AMountsReadWaitsMinutesWhenTheNetworkIsLost(t *testing.T) {
+	withCells(t, func(r rig) {
+		id := r.Save(nodetest.Noise(1, 1<<20), backupOptions)
+		l := r.laptop(barriers["dropped"])
+		l.moveTo(r.Cluster.Machines...)
+		l.command(func(o nodetest.Office) {
+			ctx, cancel := context.WithTimeout(o.Ctx, 90*time.Second)
+			defer cancel()
+			mounted := o.OpenFS(ctx, id, client.ReadOptions{})
+			defer mounted.Close()
+			_, err := fs.Stat(mounted, "data")
+			require.NoError(o.T, err)
+			l.moveTo()
+			_, _ = fs.ReadFile(mounted, "data")
+			knowntest.Expect(o.T, ctx.Err() == nil, "a mount's read fails within 90 s if no site answers")
+		})
+	})
+}
+
+// The cell that gets a small backup's tree follows from its source's name, so there are several sources.
+func TestKnownBug_LI4_ABackupWaitsMinutesForItsParentInAnotherCellThatIsDown(t *testing.T) {
+	withCells(t, func(r rig) {
+		machine := r.Cluster.ClientWith(client.Options{Site: east, Cache: new(nodetest.MapCache), Network: r.network})
+		backUp := func(ctx context.Context, source, files int) error {
+			folder := client.FromFS(nodetest.Archive{Files: files, FileBytes: 100 + source})
+			_, err := machine.Backup(ctx, folder, client.BackupOptions{Source: fmt.Sprint("server", source)})
+			return err
+		}
+		const sources, files = 8, 1500
+		for source := range sources {
+			require.NoError(r.T, backUp(r.Ctx, source, files))
+		}
+		r.steered.Halt(r.cell(1))
+		time.Sleep(3 * time.Second)
+
+		ctx, cancel := context.WithTimeout(r.Ctx, 90*time.Second)
+		defer cancel()
+		var all sync.WaitGroup
+		for source := range sources {
+			all.Go(func() { _ = backUp(ctx, source, files+1) })
+		}
+		all.Wait()
+		knowntest.Expect(r.T, ctx.Err() == nil, "a backup whose own cell is well ends within 90 s")
+	})
+}
+
+// portal is a laptop's network that can turn captive: a login page then answers every connection.
+type portal struct {
+	*laptop
+	captive atomic.Bool
+}
+
+func (p *portal) Dial(ctx context.Context, address string) (net.Conn, error) {
+	if !p.captive.Load() {
+		return p.laptop.Dial(ctx, address)
+	}
+	near, far := net.Pipe()
+	go func() { _, _ = io.Copy(io.Discard, far) }()
+	go func() {
+		_, _ = io.WriteString(far, "HTTP/1.1 302 Found\r\nLocation: /login\r\n\r\n")
+		_ = far.Close()
+	}()
+	return near, nil
+}
+
+func TestKnownBug_LI5_ARunningBackupGivesUpAtACaptivePortal(t *testing.T) {
+	withCells(t, func(r rig) {
+		hotel := &portal{laptop: r.laptop(barriers["dropped"])}
+		hotel.moveTo(r.Cluster.Machines...)
+		arrive := func() {
+			hotel.captive.Store(true)
+			hotel.moveTo()
+			time.AfterFunc(2*time.Minute, func() {
+				hotel.moveTo(r.Cluster.Machines...)
+				hotel.captive.Store(false)
+			})
+		}
+		data := &pausing{bytes.NewBuffer(nodetest.NoiseBytes(1, 3*backupBytes)), backupBytes, arrive}
+		_, err := r.Cluster.ClientOn("", hotel).Backup(r.Ctx, client.Stream("data", data), backupOptions)
+		knowntest.Expect(r.T, err == nil, fmt.Sprint("a running backup waits two minutes for its network: ", err))
+	})
+}

@@ -1,0 +1,67 @@
+package limits_test
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/tools/knowntest"
+	"github.com/lockvault/lockvault/internal/tools/nodetest"
+)
+
+func TestKnownBug_LI4_ABackupThatMayParkWaitsAtACutInItsCommit(t *testing.T) {
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
+		c.CutAtTheDecision(false)
+		ctx, cancel := context.WithTimeout(t.Context(), 80*time.Second)
+		defer cancel()
+		_, _ = c.Client("east").Backup(ctx, nodetest.Noise(1, 600<<10), client.BackupOptions{Source: "db", Park: true})
+		knowntest.Expect(t, ctx.Err() == nil, "a backup that may park is parked or ends within 80 s of a cut")
+	})
+}
+
+// A wide pack lies on ten of the twelve nodes, and cannot be read without three of them.
+func TestKnownBug_LI6_UnchangedDataIsStoredAgainWhileThreeOfTwelveNodesAreDown(t *testing.T) {
+	t.Parallel()
+	nodetest.WithSteeredMap(t, 1, nodetest.CellsOfTwelve, func(t *testing.T, s *nodetest.Steered) {
+		night := &nodetest.Nightly{Steered: s, Folder: nodetest.Archive{FileBytes: 5 << 20}}
+		for range 4 {
+			night.Folder.Files++
+			night.MustBackUp("server")
+		}
+		s.Halt(s.Site(nodetest.East)[3:6])
+		var again uint64
+		if saved, err := night.BackUp(t.Context(), "server"); err == nil { // a refusal stores nothing twice
+			again = saved.NewBytes
+		}
+		knowntest.Expect(t, again < 100<<10, fmt.Sprintf("nothing is stored again; %d KiB were", again>>10))
+	})
+}
+
+// The comparison of a few backups is quick, so its digests are held for as long as that of 1.3 million took.
+func TestKnownBug_LI8_TheReturnOfTheSecondSiteStopsRestores(t *testing.T) {
+	const comparison = 73 * time.Second
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
+		id := c.Save("east", "server")
+		c.Halt(c.Machines)
+		c.Boot(c.At(nodetest.West))
+		c.Await("west restores alone", func() bool { return c.ReadAt("west", id) == nil })
+
+		compared, cancel := context.WithTimeout(t.Context(), comparison)
+		defer cancel()
+		c.Steer(func(call *nodetest.HeldCall) error {
+			if call.Method == "rebuild.summary-digests" {
+				return call.Until(compared.Done())
+			}
+			return call.Send()
+		})
+		c.Boot(c.At(nodetest.East))
+		var err error
+		for err == nil && compared.Err() == nil {
+			time.Sleep(time.Second)
+			err = c.ReadAt("", id)
+		}
+		knowntest.Expect(t, err == nil, fmt.Sprint("restores go on, or wait, while the other site returns: ", err))
+	})
+}
