@@ -153,7 +153,13 @@ func (c *Client) Recover(ctx context.Context, plan *RecoveryPlan, options Recove
 	r.journal.Share(options.OtherJournals, plan, r.Only, !options.Restart)
 	r.namePlaces(ctx)
 	c.chooseBackups(ctx, r.tasks, r.journal)
+	if options.Restart {
+		r.journal.Supersede()
+	}
 	result, err := r.run(ctx, func(t *task) (Restored, error) { return r.restoreUnlessBack(ctx, c, t) })
+	if err == nil && r.Only == nil {
+		r.journal.Supersede()
+	}
 	result.Unremembered, result.Unsearched = r.journal.Close(err == nil), r.unheard.failed
 	return result, err
 }
@@ -273,7 +279,10 @@ func (r *recoverer) restore(ctx context.Context, c *Client, t *task) (Restored, 
 	}
 	options.Overwrite = options.Overwrite && !mayBeInUse
 	options.keep = cmp.Or(r.OtherJournals, r.Journal)
-	tellOthers := sync.OnceFunc(func() { r.journal.NoteBegun(t.Backup.ID, t.place.Key()) })
+	tellOthers := sync.OnceFunc(func() {
+		r.journal.NoteBegun(t.Backup.ID, t.place.Key())
+		t.noteBegunWithCases(r.journal)
+	})
 	options.Progress = func(done, total uint64) {
 		tellOthers()
 		if r.progressOf(t)(done, total); t.earlier != recovery.Begun && !mayBeInUse {
@@ -288,7 +297,8 @@ func (r *recoverer) restore(ctx context.Context, c *Client, t *task) (Restored, 
 		options.Missed = func(path string, why error) { r.locked(func() { r.Missed(t.Source, path, why) }) }
 	}
 	// Files in a folder that the step does not overwrite can only be an earlier try's.
-	mayHaveCases := r.WithoutCases && !t.step.Overwrite && !t.step.Delete && !restore.IsBlank(t.Dest)
+	isEarlierTrys := !t.step.Overwrite && !t.step.Delete || t.wasBegunWithCases(r.journal)
+	mayHaveCases := r.WithoutCases && isEarlierTrys && !restore.IsBlank(t.Dest)
 	restored, err := c.Restore(ctx, t.Backup.ID, t.Dest, options)
 	if errors.Is(err, restore.ErrNotEmpty) || errors.Is(err, restore.ErrDrives) {
 		// An earlier try may have placed all of it without noting that, or all but what it could not read.

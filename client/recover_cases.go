@@ -19,8 +19,8 @@ func (c *Client) checkSameCases(ctx context.Context, t *task, journal *recovery.
 	switch {
 	case !t.withoutCases && leftOut:
 		return fmt.Errorf("it was restored earlier without the files of erasure requests: give --without-cases again, or %s", startAfresh)
-	case !t.withoutCases, leftOut && (t.step.Overwrite || t.step.Delete): // a rollback spares those that were there
-		return nil
+	case !t.withoutCases, leftOut && (t.step.Overwrite || t.step.Delete) && !t.wasBegunWithCases(journal):
+		return nil // a rollback spares those that were there
 	}
 	var cases, found []string
 	options := ReadOptions{Paths: t.step.Paths, WithoutCases: true, LeftOut: func(_ uint64, references []string) { cases = references }}
@@ -36,4 +36,17 @@ func (c *Client) checkSameCases(ctx context.Context, t *task, journal *recovery.
 			human.Count(len(found), "file"), cases, found[0])
 	}
 	return nil
+}
+
+// noteBegunWithCases comes before a try changes anything. In a folder that is overwritten, only this record tells the
+// files that it has brought back from those that were there. It stays until the source is back.
+func (t *task) noteBegunWithCases(journal *recovery.Journal) {
+	if !t.withoutCases && (t.step.Overwrite || t.step.Delete) {
+		journal.Note(t.place.WithCasesKey(), recovery.Record{Backup: t.Backup.ID, Stage: recovery.Redone})
+	}
+}
+
+func (t *task) wasBegunWithCases(journal *recovery.Journal) bool {
+	_, begun := journal.Get(t.place.WithCasesKey())
+	return begun
 }

@@ -86,6 +86,9 @@ func (t *task) noteDone(journal *recovery.Journal, more ...string) {
 
 // noteRestored is noteDone for what this try has restored itself.
 func (t *task) noteRestored(journal *recovery.Journal) {
+	if t.wasBegunWithCases(journal) {
+		journal.Drop(t.place.WithCasesKey())
+	}
 	mark := t.place.WithoutCasesKey()
 	if t.LeftOut > 0 {
 		t.noteDone(journal, mark)

@@ -122,19 +122,18 @@ func (c *Client) DiscardErased(ctx context.Context, dest string) (gone error) {
 }
 
 // Unfinished takes the error of a restore to dest, whose backup was chosen by some options. If what is in the way is
-// a stopped restore of the backup that those chose before a newer one was saved, it returns that backup. Otherwise nil.
+// a stopped restore of the backup that those still chose when it stopped, it returns that backup. Otherwise nil.
+// So it is always with At or Normal, which are asked for because the backup's date matters.
 func (c *Client) Unfinished(ctx context.Context, dest string, chosenBy NewestOptions, refusal error) *Listing {
-	if !errors.Is(refusal, restore.ErrNotEmpty) {
+	if !errors.Is(refusal, restore.ErrNotEmpty) || !chosenBy.At.IsZero() || chosenBy.Normal {
 		return nil
 	}
 	for _, id := range restore.Staged(dest) {
-		staged, err := c.Describe(ctx, id)
-		if err != nil || !chosenBy.At.IsZero() && staged.Created.After(chosenBy.At) {
+		var found bool
+		if chosenBy.At, found = restore.StoppedAt(dest, id); !found {
 			continue
 		}
-		then := chosenBy
-		then.At = staged.Created
-		if chosen, err := c.Newest(ctx, then); err == nil && chosen.ID == id {
+		if chosen, err := c.Newest(ctx, chosenBy); err == nil && chosen.ID == id {
 			return chosen
 		}
 	}

@@ -56,20 +56,41 @@ func TestCH8_AReadOfLatestChoosesAgainIfItIsErasedBeforeTheFirstByte(t *testing.
 	})
 }
 
+// resumes reports whether a restore carries on with a backup whose restore stopped at some time.
+func resumes(o nodetest.Office, staged client.BackupID, stopped time.Time, backup string, flags ...string) bool {
+	dest, said := nodetest.Folder(o, "placed"), new(strings.Builder)
+	staging := dest + "/.lockvault-restore-" + staged.String() + "-0"
+	require.NoError(o, os.Mkdir(staging, 0o700))
+	require.NoError(o, os.Chtimes(staging, stopped, stopped))
+	command := (&app{client: o.Client, stdout: io.Discard, stderr: said}).restoreCommand()
+	command.SetArgs(append([]string{backup, dest, "--source", "web"}, flags...))
+	command.SetOut(io.Discard)
+	command.SetErr(io.Discard)
+	// The made-up staging does not list the file as its own, so even the resumed restore leaves that alone.
+	require.ErrorContains(o, command.ExecuteContext(o.Ctx), "not empty")
+	return strings.Contains(said.String(), "resuming the restore of backup "+staged.String())
+}
+
 func TestCH7_ARestoreOfLatestResumesTheBackupThatIsPartlyInPlace(t *testing.T) {
 	nodetest.InOffice(t, func(o nodetest.Office) {
-		ids := saveNights(o, 2)
+		old := saveNights(o, 1)[0]
 		stranger := o.Save(client.Paths(nodetest.Folder(o, "g")), client.BackupOptions{Source: "other"})
-		for staged, resumes := range map[client.BackupID]bool{ids[0]: true, ids[1]: false, stranger: false} {
-			dest, said := nodetest.Folder(o, "placed"), new(strings.Builder)
-			require.NoError(o, os.Mkdir(dest+"/.lockvault-restore-"+staged.String()+"-0", 0o700))
-			command := (&app{client: o.Client, stdout: io.Discard, stderr: said}).restoreCommand()
-			command.SetArgs([]string{"latest", dest, "--source", "web"})
-			command.SetOut(io.Discard)
-			command.SetErr(io.Discard)
-			// The made-up staging does not list the file as its own, so even the resumed restore leaves that alone.
-			require.ErrorContains(o, command.ExecuteContext(o.Ctx), "not empty")
-			require.Equal(o, resumes, strings.Contains(said.String(), "resuming the restore of backup "+staged.String()))
+		stopped := time.Now()
+		newest := saveNights(o, 1)[0]
+		for staged, want := range map[client.BackupID]bool{old: true, newest: false, stranger: false} {
+			require.Equal(o, want, resumes(o, staged, stopped, client.Latest))
 		}
+	})
+}
+
+func TestTR7_AStoppedRestoreOverrulesNoOtherRequest(t *testing.T) {
+	nodetest.InOffice(t, func(o nodetest.Office) {
+		old := saveNights(o, 1)[0]
+		stopped := time.Now()
+		saveNights(o, 1)
+		time.Sleep(2 * time.Second)
+		require.False(o, resumes(o, old, time.Now(), client.Latest), "it was chosen by its ID")
+		require.False(o, resumes(o, old, stopped, client.Latest, "--at", time.Now().Format(time.RFC3339)))
+		require.False(o, resumes(o, old, stopped, client.LastNormal))
 	})
 }

@@ -62,6 +62,7 @@ type Journal struct {
 	cluster string  // the key that Bind has noted
 	// siblings are the other journals of that cluster, as they were at the start.
 	siblings []records
+	choices  []sourceChoice // that AdoptChoice was asked for
 	err      error
 }
 

@@ -13,12 +13,13 @@ import (
 func (j *Journal) AdoptChoice(source, choice string) {
 	j.mu.Lock()
 	_, own := j.records[choice]
+	j.choices = append(j.choices, sourceChoice{source, choice})
 	j.mu.Unlock()
 	if own || j.file == nil || j.plan == "" {
 		return
 	}
 	for _, part := range []string{j.partKey(wholePlan), j.partKey(source)} {
-		at := slices.IndexFunc(j.siblings, func(theirs records) bool { return theirs.has(part) && theirs.has(choice) })
+		at := slices.IndexFunc(j.siblings, func(theirs records) bool { return theirs.offers(part, choice) })
 		if at < 0 {
 			continue
 		}
@@ -32,6 +33,44 @@ func (j *Journal) AdoptChoice(source, choice string) {
 		j.readOn()
 		return
 	}
+}
+
+// sourceChoice is a source, with the key of the choice of its backup.
+type sourceChoice struct{ source, choice string }
+
+// supersededMark starts the key of a record which says that a journal's choice binds no other part any longer.
+const supersededMark = "superseded-"
+
+// Supersede keeps the other parts of the plan from passing on their choices for this recovery's sources. It is for one
+// that starts afresh, or has finished the whole plan. Each part still keeps to its own choice, if it is repeated.
+func (j *Journal) Supersede() {
+	if j.plan == "" {
+		return
+	}
+	j.eachOther(func(path string, lines []byte) error {
+		theirs := records{}
+		if theirs.add(lines); theirs.isOfOtherCluster(j.cluster) {
+			return nil
+		}
+		byBackup := map[Record][]string{}
+		for _, c := range j.choices {
+			if theirs.offers(j.partKey(wholePlan), c.choice) || theirs.offers(j.partKey(c.source), c.choice) {
+				mark := Record{theirs[c.choice].Backup, Chosen}
+				byBackup[mark] = append(byBackup[mark], supersededMark+c.choice)
+			}
+		}
+		for mark, keys := range byBackup {
+			if err := tell(path, mark, keys...); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// offers reports whether a journal is that of a part, and has a choice for the others to take over.
+func (all records) offers(part, choice string) bool {
+	return all.has(part) && all.has(choice) && all[supersededMark+choice] != Record{all[choice].Backup, Chosen}
 }
 
 func (all records) has(key string) bool {

@@ -36,6 +36,11 @@ func (p Place) WithoutCasesKey() string {
 	return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%s without cases", p.Key())))
 }
 
+// WithCasesKey names the record which says that an unfinished try may have put files of erasure requests in a place.
+func (p Place) WithCasesKey() string {
+	return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%s with cases", p.Key())))
+}
+
 // spelling is how a recovery has named a place, and where that led at the time.
 type spelling struct {
 	Place

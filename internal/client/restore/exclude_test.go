@@ -45,7 +45,6 @@ func TestCH1_AnAbsoluteExcludeMatchesUnderAnyTop(t *testing.T) {
 		{[]string{"/"}, "", "srv/up/a", "opt/b", []string{"/srv/up"}},
 		{[]string{"/srv"}, "/srv", "up/a", "b", []string{"/srv/up", "/*/up/a"}},
 		{[]string{"/srv/a"}, "/srv", "a", "", []string{"/srv/a"}},
-		{[]string{"/srv/www"}, "/srv/www", "a", "", []string{"/srv/www", "/srv", "/srv/www/", "/s*"}},
 		{[]string{`C:\Data`}, "C:/Data", "Ann/a", "b", []string{`C:\Data\Ann`, `c:/data/ann`, `/C:/Data/Ann`, `ann\a`}},
 		{[]string{`C:\Data`, `D:\Docs`}, "", "C:/Data/a", "D:/Docs/a", []string{`C:\Data\a`, `\\?\C:\Data`, `C:\`}},
 		{[]string{`\\files\share\x`}, "//files/share/x", "Ann/a", "b", []string{`\\files\share\x\Ann`}},
@@ -153,4 +152,65 @@ func TestCH1_ARollbackTouchesNothingThatWasExcluded(t *testing.T) {
 		}
 	}
 	require.Greater(t, finished, seeds/2)
+}
+
+func TestTR5_AnExcludeOfTheTopLeavesNothingOutAndStopsARollback(t *testing.T) {
+	g := newGateways(t)
+	g.manifest.Store(&api.Manifest{Paths: raw("/srv/www"), Coverage: &api.Coverage{TopBytes: 8}})
+	id := g.saveFiles(folder("", 0o755), "a")
+	for _, pattern := range []string{"/srv/www", "/srv", "/srv/www/", "/s*"} {
+		var unmatched []string
+		options := client.RestoreOptions{ReadOptions: client.ReadOptions{
+			Exclude: []string{pattern}, Unmatched: func(pattern string) { unmatched = append(unmatched, pattern) },
+		}}
+		dest, err := restoreTo(t, g.client(""), id, options)
+		require.NoError(t, err)
+		require.Equal(t, map[string]string{"a": "saved"}, contents(t, dest), pattern)
+		require.Equal(t, options.Exclude, unmatched)
+
+		write(t, dest, map[string]string{"a": "live"})
+		options.Overwrite = true
+		_, err = g.client("").Restore(t.Context(), id, dest, options)
+		require.ErrorIs(t, err, client.Invalid, pattern)
+		require.Equal(t, map[string]string{"a": "live"}, contents(t, dest), pattern)
+	}
+}
+
+func TestTR2_ARollbackPlacesAnAbsoluteExcludeOrRefusesIt(t *testing.T) {
+	g := newGateways(t)
+	g.manifest.Store(&api.Manifest{Paths: raw("/srv"), Coverage: &api.Coverage{TopBytes: 4, Rules: 3}})
+	id := g.saveFiles(folder("", 0o755), "app", "up/a")
+	for _, c := range []struct {
+		dest, pattern string
+		refused       bool
+	}{
+		{"/mnt//disk1", "/mnt//disk1/up", false},
+		{"/mnt/disk1", "/mnt/disk*/up/", false},
+		{"/mnt/disk1", "/**/disk1/up", false},
+		{"/mnt/disk1", "/mnt/other/../disk{1,2}/up/*", false},
+		{"/www", "/mnt/disk1/up", false},
+		{"/www", "/w*/up", false},
+		{"/mnt/disk1", "/www/up", false},
+		{"/mnt/disk1", "/www/u*", false},
+		{"/mnt/disk1", "/mnt/disk2/up", true},
+		{"/mnt/disk1", "/w*/up", true},
+		{"/mnt/disk1", "/mnt/disk1", true},
+		{"/mnt/disk1", "/mnt/**", true},
+	} {
+		base := t.TempDir()
+		want := map[string]string{"app": "live", "up/a": "live", "up/new": "live"}
+		write(t, base+"/mnt/disk1", want)
+		require.NoError(t, os.Symlink("mnt/disk1", base+"/www"))
+		options := client.RestoreOptions{Delete: true, AnyFolder: true}
+		options.Exclude = []string{base + c.pattern, "!/elsewhere"}
+		if _, err := g.client("").Restore(t.Context(), id, base+c.dest, options); c.refused {
+			require.ErrorIs(t, err, client.Invalid, c)
+		} else {
+			require.NoError(t, err, c)
+			want["app"] = "saved"
+		}
+		got := contents(t, base+"/mnt/disk1")
+		delete(got, "up")
+		require.Equal(t, want, got, c)
+	}
 }

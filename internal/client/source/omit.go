@@ -2,7 +2,6 @@ package source
 
 import (
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync/atomic"
 
@@ -14,19 +13,19 @@ import (
 // Exclusions are the patterns of a restore, as they apply to one backup. They are safe for concurrent use.
 //
 // A rollback destroys what a pattern fails to match, so each has every meaning that its writer may have had in mind.
-// An absolute one is a path on the source, and also in the folder that is overwritten. It may name the top, or a folder
-// above that. In a backup of Windows it may have either slash, and letters of either case.
+// An absolute one is a path on the source, and also in the folder that is overwritten. If it can match in neither, the
+// rollback is refused. In a backup of Windows it may have either slash, and letters of either case.
 type Exclusions struct {
 	top      string
 	spell    func(string) string
 	patterns Patterns
-	// typed and matched have an element for each of the patterns. A text may have made two of those.
+	// typed and matched have an element for each of the patterns. A text may have made several of those.
 	typed   []string
 	matched []atomic.Bool
-	all     bool
 }
 
-// NewExclusions takes the folder that the restore overwrites, or "". It refuses a malformed pattern as vault.Invalid.
+// NewExclusions takes the folder that the restore overwrites, or "". It refuses a malformed pattern as vault.Invalid,
+// and so one that would leave that folder unprotected.
 func NewExclusions(texts []string, of api.Layout, overwritten string) (*Exclusions, error) {
 	x := &Exclusions{spell: func(text string) string { return text }}
 	if of.Windows {
@@ -38,10 +37,9 @@ func NewExclusions(texts []string, of api.Layout, overwritten string) (*Exclusio
 		if of.Windows {
 			text = strings.TrimPrefix(strings.ReplaceAll(typed, `\`, "/"), "//?/")
 		}
-		text = x.spell(expand(text))
-		readings := []string{rooted(text)}
-		if inside, isInside := x.relativeTo(overwritten, text); isInside {
-			readings = append(readings, inside)
+		readings, err := x.readingsOf(rooted(expand(text)), typed, overwritten)
+		if err != nil {
+			return nil, err
 		}
 		for _, reading := range readings {
 			p, ok := parsePattern(reading)
@@ -52,7 +50,6 @@ func NewExclusions(texts []string, of api.Layout, overwritten string) (*Exclusio
 		}
 	}
 	x.matched = make([]atomic.Bool, len(x.typed))
-	x.all = x.excludesTop()
 	return x, nil
 }
 
@@ -77,46 +74,6 @@ func rootedGlob(glob string) string {
 
 func isOnDrive(glob string) bool { return len(glob) > 2 && glob[1:3] == ":/" }
 
-// relativeTo turns a pattern for something in a folder of this machine into one from the backup's top.
-func (x *Exclusions) relativeTo(folder, text string) (_ string, isInside bool) {
-	absolute, err := filepath.Abs(folder)
-	if folder == "" || err != nil {
-		return "", false
-	}
-	start := x.spell(escape(strings.TrimSuffix(filepath.ToSlash(absolute), "/"))) + "/"
-	body, keep := strings.CutPrefix(text, "!")
-	rest, isInside := strings.CutPrefix(body, start)
-	if !isInside || strings.Trim(rest, "./") == "" {
-		return "", false
-	}
-	if keep {
-		return "!./" + rest, true
-	}
-	return "./" + rest, true
-}
-
-// excludesTop reports whether an absolute pattern leaves out the top, or a folder above it. A bare name does not:
-// "--exclude cache" for a backup of /var/cache is about what is in there.
-func (x *Exclusions) excludesTop() bool {
-	for folder := x.top; folder != ""; folder, _ = tree.Split(folder) {
-		of := subjectsOf("", strings.TrimPrefix(folder, "/"))
-		for i, p := range slices.Backward(x.patterns.list) {
-			// "/srv/**" matches /srv itself, but is about what that holds, of which a later pattern may take some back.
-			if !p.matchesGlob(p.fileGlob, &of) {
-				continue
-			}
-			if p.keep {
-				break
-			}
-			if p.subject == ofAbsolutePath {
-				x.matched[i].Store(true)
-				return true
-			}
-		}
-	}
-	return false
-}
-
 // Excludes reports whether a path is left out, by itself or with a folder above it. The top itself never is.
 func (x *Exclusions) Excludes(path string, isFolder bool) bool {
 	if len(x.patterns.list) == 0 || path == "" {
@@ -129,7 +86,7 @@ func (x *Exclusions) Excludes(path string, isFolder bool) bool {
 		}
 		path, _ = tree.Split(path)
 	}
-	return x.all
+	return false
 }
 
 func (x *Exclusions) noteMatches(path string) {

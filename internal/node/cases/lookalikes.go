@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/tree"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/protocol/api"
@@ -31,7 +30,7 @@ const namelessTop = "\x00"
 
 // lookalikes returns a finding for a backup with lookalikes that are not ruled out, or nil.
 func (in scope) lookalikes(ctx context.Context, searcher *tree.Searcher, l api.Layout, b *catalog.Backup) (*api.Finding, error) {
-	search, wanted, err := in.searchForLookalikes(ctx, searcher, l, b)
+	search, wanted, err := in.searchForLookalikes(ctx, newFinder(searcher, l), l, b)
 	if err != nil {
 		return nil, err
 	}
@@ -53,16 +52,24 @@ func (in scope) lookalikes(ctx context.Context, searcher *tree.Searcher, l api.L
 }
 
 // searchForLookalikes returns the finished search, and the folded paths whose namesakes it has sought.
-func (in scope) searchForLookalikes(ctx context.Context, searcher *tree.Searcher, l api.Layout, b *catalog.Backup) (*lookalikeSearch, []string, error) {
-	wanted, search := in.namesakesOf(b.Source), in.newLookalikeSearch(l, b)
+func (in scope) searchForLookalikes(
+	ctx context.Context, f *finder, l api.Layout, b *catalog.Backup,
+) (*lookalikeSearch, []string, error) {
+	wanted, search := in.foldedNamesakes(l, b), in.newLookalikeSearch(f, l, b)
+	search.aboveRoots(wanted)
+	if err := search.inTree(ctx, wanted); err != nil {
+		return nil, nil, err
+	}
+	return search, wanted, search.byPrints(ctx, in.prints, b.Source)
+}
+
+// foldedNamesakes is namesakesOf as a backup spells them.
+func (in scope) foldedNamesakes(l api.Layout, b *catalog.Backup) []string {
+	wanted := in.namesakesOf(b.Source)
 	for i, name := range wanted {
 		wanted[i] = l.Fold(l.Native(name))
 	}
-	search.aboveRoots(wanted)
-	if err := search.inTree(ctx, searcher, wanted); err != nil {
-		return nil, nil, err
-	}
-	return search, wanted, search.byPrints(ctx, searcher, in.prints, b.Source)
+	return wanted
 }
 
 // namesakesOf returns the paths whose last names make lookalikes in a source. A relative one gives way to its absolute form there.
@@ -75,8 +82,8 @@ func (in scope) namesakesOf(source string) []string {
 
 // fromReserve returns a finding whose links are the fingerprints of the reserve that show a lookalike in a backup, or nil.
 func (in scope) fromReserve(ctx context.Context, searcher *tree.Searcher, l api.Layout, b *catalog.Backup) (*api.Finding, error) {
-	search := in.newLookalikeSearch(l, b)
-	if err := search.byPrints(ctx, searcher, in.reserve, b.Source); err != nil || len(search.same) == 0 {
+	search := in.newLookalikeSearch(newFinder(searcher, l), l, b)
+	if err := search.byPrints(ctx, in.reserve, b.Source); err != nil || len(search.same) == 0 {
 		return nil, err
 	}
 	finding, names := &api.Finding{OnlyLinks: true}, slices.Sorted(maps.Keys(search.same))
@@ -86,8 +93,11 @@ func (in scope) fromReserve(ctx context.Context, searcher *tree.Searcher, l api.
 	return finding, nil
 }
 
-func (in scope) newLookalikeSearch(l api.Layout, b *catalog.Backup) *lookalikeSearch {
-	search := &lookalikeSearch{Layout: l, ruled: map[string]bool{}, restored: in.restored, best: closest{}, same: map[string]*api.Link{}}
+func (in scope) newLookalikeSearch(f *finder, l api.Layout, b *catalog.Backup) *lookalikeSearch {
+	search := &lookalikeSearch{
+		Layout: l, finder: f, restored: in.restored,
+		ruled: map[string]bool{}, best: closest{}, same: map[string]*api.Link{},
+	}
 	for _, name := range slices.Concat(in.ruledOn(b)) {
 		search.ruled[name] = true
 	}
@@ -97,6 +107,7 @@ func (in scope) newLookalikeSearch(l api.Layout, b *catalog.Backup) *lookalikeSe
 // lookalikeSearch is the search of one backup. The paths that it is asked about are folded.
 type lookalikeSearch struct {
 	api.Layout
+	finder   *finder
 	ruled    map[string]bool
 	restored []string // see scope
 	// best holds the lookalikes by name, and same those that have a fingerprint of the case's files, with one such.
@@ -161,51 +172,58 @@ func (s *lookalikeSearch) aboveRoots(wanted []string) {
 }
 
 // inTree notes the lookalikes that may lie anywhere. A search that does not finish is an error.
-func (s *lookalikeSearch) inTree(ctx context.Context, searcher *tree.Searcher, wanted []string) error {
+func (s *lookalikeSearch) inTree(ctx context.Context, wanted []string) error {
 	byLastName := map[string][]string{}
 	for _, name := range wanted {
 		byLastName[path.Base(name)] = append(byLastName[path.Base(name)], name)
 	}
 	resembled := func(e *tree.Entry) []string {
 		_, last := tree.Split(e.Path)
-		return slices.DeleteFunc(slices.Clone(byLastName[s.Fold(last)]), func(of string) bool { return s.kinshipOf(e, of) == stranger })
+		return byLastName[s.Fold(last)]
 	}
 	query := tree.Query{
-		ID:      sha256.Sum256(fmt.Appendf(nil, "%q %q %q %t", s.Name(""), s.Named, wanted, s.Windows)),
-		Matches: func(e *tree.Entry) bool { return len(resembled(e)) > 0 },
+		ID: sha256.Sum256(fmt.Appendf(nil, "%q %q %q %t", s.Name(""), s.Named, wanted, s.Windows)),
+		Matches: func(e *tree.Entry) bool {
+			isKin := func(of string) bool { return s.kinshipOf(e, of) != kinship{degree: stranger} }
+			return slices.ContainsFunc(resembled(e), isKin)
+		},
 	}
-	namesakes, neighbours := 0, map[string][]string{}
-	err := searcher.Search(ctx, s.Tree, query, func(place string) error {
+	namesakes, found := 0, map[string]kindred{}
+	err := s.finder.search(ctx, query, func(place string) error {
 		entry, err := s.Tree.Lookup(place)
 		if err != nil {
 			return err
 		}
 		isNamesake := false
 		for _, of := range resembled(entry) {
-			if s.kinshipOf(entry, of) == namesake {
-				isNamesake = true
-				s.note(of, s.Name(place))
-			} else if len(neighbours[of]) <= maxNeighbours {
-				neighbours[of] = append(neighbours[of], s.Name(place))
+			if found[of] == nil {
+				found[of] = kindred{}
 			}
+			k := s.kinshipOf(entry, of)
+			found[of].add(k, s.Name(place))
+			isNamesake = isNamesake || k.degree == namesake
 		}
 		if isNamesake {
 			namesakes++
 		}
 		if namesakes > maxLinks {
-			return vault.Errorf(vault.Failed, "it holds over %d paths that end like the case's, which is more than a case can rule on", maxLinks)
+			return errTooManyNamesakes
 		}
 		return nil
 	})
-	for of, names := range neighbours {
-		if len(names) > maxNeighbours {
-			continue
+	if err != nil {
+		return err
+	}
+	for of, all := range found {
+		names := all.lookalikes()
+		if len(names) > maxLinks {
+			return errTooManyNamesakes
 		}
 		for _, name := range names {
 			s.note(of, name)
 		}
 	}
-	return err
+	return nil
 }
 
 // note passes over a folder that the path itself lies in, since all its other files would go with it.

@@ -161,7 +161,7 @@ func withoutSurplusPrints(fresh []*api.Link, names int) (kept []*api.Link) {
 }
 
 // byPrints notes what holds a file with one of the case's fingerprints.
-func (s *lookalikeSearch) byPrints(ctx context.Context, searcher *tree.Searcher, known *printSet, source string) error {
+func (s *lookalikeSearch) byPrints(ctx context.Context, known *printSet, source string) error {
 	if len(known.byStamp) == 0 {
 		return nil
 	}
@@ -169,7 +169,7 @@ func (s *lookalikeSearch) byPrints(ctx context.Context, searcher *tree.Searcher,
 		ID:      known.queryID(),
 		Matches: func(e *tree.Entry) bool { return e.Kind == tree.File && known.byStamp[stampOf(e)] != nil },
 	}
-	return searcher.Search(ctx, s.Tree, query, func(place string) error {
+	return s.finder.search(ctx, query, func(place string) error {
 		entry, err := s.Tree.Lookup(place)
 		if err != nil {
 			return err

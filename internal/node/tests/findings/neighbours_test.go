@@ -4,6 +4,7 @@ package findings_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -76,4 +77,60 @@ func TestCH3_ACaseRefusesAPathThatStandsForAnother(t *testing.T) {
 			require.ErrorIs(o, o.AddPathsToCase(o.Ctx, client.AnyMayBeAbsent, existing, []string{path}), client.Invalid, path)
 		}
 	})
+}
+
+// leftOutWith opens a case on the first of some paths, and returns those that a restore without cases lacks.
+func leftOutWith(o nodetest.Office, paths []string) []string {
+	var inTop []string
+	for _, path := range paths {
+		inTop = append(inTop, "n/"+path)
+	}
+	c := newClinic(o, inTop...)
+	id := c.backUp("s", "n")
+	o.Opened("DSR", c.at(inTop[0]))
+	files := o.OpenFS(o.Ctx, id, client.ReadOptions{WithoutCases: true})
+	defer func() { require.NoError(o, files.Close()) }()
+	kept := filesOfFS(o, files)
+	return slices.DeleteFunc(slices.Clone(paths), func(path string) bool { return slices.Contains(kept, path) })
+}
+
+// numbered returns 200 paths, whose numbers start at first.
+func numbered(format string, first int) (paths []string) {
+	for i := range 200 {
+		paths = append(paths, fmt.Sprintf(format, first+i))
+	}
+	return paths
+}
+
+func TestTR1_AFolderWithTheSameNumberIsNoStrangers(t *testing.T) {
+	for format, twin := range map[string]string{
+		"p/%d/scan.pdf":         "p/4471-old/scan.pdf",
+		"p/%06d/scan.pdf":       "p/4471 (2024)/scan.pdf",
+		"p/%d/IMG_0001":         "p/old_4471/IMG_0001",
+		"p/2024-%d/scan.pdf":    "p/2025-4471/scan.pdf",
+		"p/ward101-%d/scan.pdf": "p/ward102-4471/scan.pdf",
+	} {
+		nodetest.InOffice(t, func(o nodetest.Office) {
+			paths := append(numbered(format, 4471), twin)
+			require.Equal(o, []string{paths[0], twin}, leftOutWith(o, paths))
+			require.ErrorIs(o, answer(o, "DSR"), client.Failed, twin)
+		})
+	}
+}
+
+func TestTR4_NumbersLikeDatesMakeNoLookalikesOfEverybody(t *testing.T) {
+	for format, first := range map[string]int{
+		"p/2024-%04d/scan.pdf":     471,
+		"p/a%d/statement-2024.pdf": 471,
+		"p/%d/IM000001":            7,
+		"p/%d/scan.pdf":            2024,
+		"p/2024%04d/scan.pdf":      101,
+		"p/u%02x/report-2024.pdf":  0,
+	} {
+		nodetest.InOffice(t, func(o nodetest.Office) {
+			paths := numbered(format, first)
+			require.Equal(o, paths[:1], leftOutWith(o, paths))
+			require.NoError(o, answer(o, "DSR"), format)
+		})
+	}
 }

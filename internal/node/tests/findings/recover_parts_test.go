@@ -82,3 +82,23 @@ func TestCH7_ADrillAgainstAnotherClusterPassesForNoRecovery(t *testing.T) {
 		require.Equal(o, own, source.Backup.ID)
 	})
 }
+
+func TestTR3_AFailedPartBindsNoPlanThatHasFinishedOrRestarted(t *testing.T) {
+	for _, restart := range []bool{false, true} {
+		u := newOutage(t)
+		nodetest.InOffice(t, func(o nodetest.Office) {
+			saveWeb(o, "old")
+			_, err := u.recover(o, "plan", client.RecoverOptions{Only: []string{"web"}})
+			require.Error(o, err)
+			require.NoError(o, os.Remove(u.dest))
+			_, err = u.recover(o, "plan", client.RecoverOptions{Restart: restart})
+			require.NoError(o, err)
+
+			newest := saveWeb(o, "new")
+			u.dest += "-again"
+			source, err := u.recover(o, "plan", client.RecoverOptions{})
+			require.NoError(o, err)
+			require.Equal(o, newest, source.Backup.ID)
+		})
+	}
+}

@@ -3,6 +3,7 @@
 package findings_test
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"io/fs"
@@ -134,5 +135,53 @@ func TestNC4_AMachinesRollbackNeverDeletesACasesFiles(t *testing.T) {
 		_, err = machine.Restore(o.Ctx, with, c.at("srv"), options)
 		require.NoError(o, err)
 		require.FileExists(o, c.at(liveScan))
+	})
+}
+
+func TestTR6_ARepeatedRollbackFindsTheFilesThatAnUnfinishedTryPutBack(t *testing.T) {
+	for _, first := range []bool{false, true} {
+		nodetest.InOffice(t, func(o nodetest.Office) {
+			c := newClinic(o, liveScan, otherScan)
+			c.backUp("pacs", "srv")
+			o.Opened("DSR", c.at("srv/patients/4471"))
+			journal := filepath.Join(o.TempDir(), "journal")
+			try := func(withoutCases bool, sources ...string) error {
+				step := client.RecoveryStep{Sources: sources, To: c.at("back/{source}"), Overwrite: true}
+				options := client.RecoverOptions{Journal: journal, WithoutCases: withoutCases}
+				_, err := o.Recover(o.Ctx, &client.RecoveryPlan{Steps: []client.RecoveryStep{step}}, options)
+				return err
+			}
+			if first { // the files are there already, and no try has put them there
+				require.NoError(o, os.CopyFS(c.at("back/pacs"), os.DirFS(c.at("srv"))))
+			}
+			require.Error(o, try(first, "pacs", "none"))
+			// A try that is killed among its renames has written its journal up to here.
+			lines, err := os.ReadFile(journal)
+			require.NoError(o, err)
+			begun := bytes.Index(lines, []byte(" begun "))
+			require.NoError(o, os.Truncate(journal, int64(begun+bytes.IndexByte(lines[begun:], '\n'))))
+
+			if !first {
+				require.ErrorContains(o, try(true, "pacs"), "remove those")
+				require.NoError(o, os.RemoveAll(c.at("back/pacs/patients/4471")))
+			}
+			require.NoError(o, try(true, "pacs"))
+		})
+	}
+}
+
+func TestTR8_CasesThatShareASearchEachGetTheirLookalikes(t *testing.T) {
+	nodetest.InOffice(t, func(o nodetest.Office) {
+		c := newClinic(o, liveScan, otherScan, "srv/patients/4473/scan", "srv/patients/4474/scan", "srv/old/4473/letter")
+		c.backUp("s", "srv")
+		require.NoError(o, os.Rename(c.at("srv/patients/4471"), c.at("srv/renamed")))
+		id := c.backUp("s", "srv")
+		for _, patient := range []string{"4471", "4473", "4474"} {
+			o.Opened(patient, c.at("srv/patients/"+patient))
+		}
+		requireOnly(o, id, client.ReadOptions{WithoutCases: true}, "renamed/scan", "patients/4472/scan")
+		named, err := o.OpenCasesIn(o.Ctx, id)
+		require.NoError(o, err)
+		require.Equal(o, []string{"4471", "4473", "4474"}, named)
 	})
 }
