@@ -12,4 +12,4 @@ Open. No saved backup was lost, and no wrong byte was served.
 | On 20 Mbit/s, `status` twice said that the link was down, while backups committed. | Not traced. |
 | On capped disks and on a lossy link, `status` went between healthy and degraded every few seconds. | It counted packs that were short of a shard. |
 
-**Test.** There is none yet.
+**Test.** There is none yet. One try in simulated time, with 16 machines backing up on slow disks and a lossy network, did not make `status` flap.

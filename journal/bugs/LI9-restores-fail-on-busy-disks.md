@@ -10,4 +10,4 @@ Open. It is the restores' side of [P23](P23-slow-disks-finished-nothing.md). The
 
 **The fix that is left to try.** Bound the reads in a disk's queue by the time that they take, and let a restore wait while its cell's log advances.
 
-**Test.** There is none yet.
+**Test.** `TestKnownBug_LI9_ACrowdOfRestoresOnBusyDisksFails` in `internal/node/tests/limits` has 64 restores on disks of two operations a second. It showed in 30 runs of 30, and with 32 restores in half. One alone passes. Most runs fail since too few nodes answer a read, and only a few at the wait for the log. No node ends itself there.
