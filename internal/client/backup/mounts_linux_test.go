@@ -299,6 +299,25 @@ func TestNC3_AWritableOverlayIsReadAgainOnceItIsMountedAgain(t *testing.T) {
 	}
 }
 
+func TestNC9_ASecondAttemptForgetsAMountThatItsParentHasGivenUp(t *testing.T) {
+	if !mayMount(t) {
+		return
+	}
+	g, dir := newGateway(t, 1024), t.TempDir()
+	writeFiles(t, dir, map[string]string{"volume/db": "records", "app/disk/.keep": "", "app/other": "1"})
+	require.NoError(t, unix.Mount(dir+"/volume", dir+"/app/disk", "", unix.MS_BIND, ""))
+	require.Empty(t, g.paths(source.Filter{}, nil, dir+"/app"))
+	withDisk := g.backups[0].manifest.Coverage
+	require.NoError(t, unix.Unmount(dir+"/app/disk", unix.MNT_DETACH))
+	require.Empty(t, g.paths(source.Filter{}, accept, dir+"/app"))
+	afterAStaleHello := func(_ *Job, disk *source.Disk) {
+		review := disk.Review()
+		review.Expect(withDisk)
+		review.Finish(t.Context(), withDisk.Mounts, coverageBytes, func(string, error) {})
+	}
+	require.Empty(t, g.paths(source.Filter{}, afterAStaleHello, dir+"/app"))
+}
+
 func TestR17_AMissingMountOfOneFileIsNamed(t *testing.T) {
 	if !mayMount(t) {
 		return

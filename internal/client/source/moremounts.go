@@ -1,7 +1,6 @@
 package source
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"maps"
@@ -28,7 +27,10 @@ func pointDigest(point string) uint64 {
 // Expect takes the record of the job's last backup for its further mounts, before the walk.
 func (r *Review) Expect(last *api.Coverage) {
 	d := r.disk
-	d.further, r.sought = cmp.Or(last.OfMounts(), d.further), map[uint64]uint64{}
+	if last != nil { // an attempt that has no record goes by the one before it
+		d.further, d.expected = last.OfMounts(), nil
+	}
+	r.sought = map[uint64]uint64{}
 	r.summed = solveSums(d.further.GetMountSums(), slices.Collect(maps.Keys(d.mounts)))
 	for _, digest := range d.further.GetMoreMounts() {
 		r.sought[digest&^identityBits] = digest
