@@ -31,7 +31,7 @@ Seed 0 does not show EX1's emptied folder that exits 0, or EX4's cut-off dump, t
 
 ## What it found after the redesign
 
-[LC1](bugs/LC1-shrunk-job-stops-the-thinning.md) and [LC2](bugs/LC2-erasing-a-cut-dump-expires-a-dated-one.md). About one source in ten meets LC1, so no seed is free of it. `known_test.go` therefore excuses the histories that have either trigger, and `-known-bugs` counts them again.
+[LC1](bugs/LC1-shrunk-job-stopped-the-thinning.md) and [LC2](bugs/LC2-cut-dumps-expired-a-whole-dated-one.md). About one source in ten met LC1. Both are fixed, and the model excuses neither.
 
 Three more histories lost a last copy. The manual allows each, so the model now does too:
 

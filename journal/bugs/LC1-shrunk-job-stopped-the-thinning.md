@@ -2,7 +2,7 @@
 
 Fixed in 0.9.0. Released in 0.8.0.
 
-**Found by** a tester (a model), with a model of the last copy, and then on the unchanged programs.
+**Found by** [the model of the last copy](../last-copy-model.md), and repeated on the unchanged programs.
 
 **How it showed.** Two jobs took turns, and one shrank for good. Every later backup of both stayed for 30 days: 22 of 22, against 2 without the shrinking.
 
@@ -12,4 +12,4 @@ Fixed in 0.9.0. Released in 0.8.0.
 
 **Cost.** None is known. The job's own last full-sized backup, and the others' last before the loss, stay as they did.
 
-**Tests.** `TestLC1_…` in `formats/policy`.
+**Tests.** `TestLC1_…` in `formats/policy` and `node/tests/lastcopy`.

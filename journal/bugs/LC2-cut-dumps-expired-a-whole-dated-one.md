@@ -2,9 +2,9 @@
 
 Fixed in 0.9.0. Released in 0.8.0.
 
-**Found by** a tester (a model), with a model of the last copy, and then on the unchanged programs.
+**Found by** [the model of the last copy](../last-copy-model.md), and repeated on the unchanged programs.
 
-**How it showed.** The cluster's own dumps were cut off from the first, and yesterday's whole one was then brought in. It stayed only until the first cut one was erased or redacted.
+**How it showed.** The cluster's own dumps were cut off from the first, and yesterday's whole one was then brought in. It stayed only until the first cut one was erased or redacted, and not at all if the policy had thinned those before.
 
 **Cause.** The own dumps came first, so they were never weighed against it. It was kept by accident, because a line's first backup counts as suspect once another is listed before it.
 
@@ -12,4 +12,4 @@ Fixed in 0.9.0. Released in 0.8.0.
 
 **Cost.** The whole one stays for 30 days from its date. That rests on the cut ones: if all are erased and a full-sized backup follows, it may go sooner.
 
-**Tests.** `TestLC2_…` in `formats/policy`.
+**Tests.** `TestLC2_…` in `formats/policy` and `node/tests/lastcopy`.

@@ -28,7 +28,6 @@ import (
 
 var (
 	onlySource = flag.Int("source", -1, "play only the source with this number")
-	knownBugs  = flag.Bool("known-bugs", false, "count the open bugs as faults too")
 	leaveOut   = flag.String("leave-out", "", "what not to draw: some of allSteps, names, apart, clocks and import")
 )
 
@@ -88,7 +87,7 @@ func (w *world) addSource(random *rand.Rand, number, days int) *source {
 	top, err := filepath.EvalSymlinks(w.T.TempDir())
 	assert.NoError(w.T, err)
 	s := &source{world: w, name: fmt.Sprintf("daily%d-%d", days, number), random: random, host: newHost(top)}
-	s.days, s.strict = days, *knownBugs
+	s.days = days
 	w.sources = append(w.sources, s)
 	w.T.Cleanup(func() {
 		for _, disk := range disks {
@@ -150,7 +149,7 @@ func (w *world) play(random *rand.Rand) {
 
 // awaitThinning gives the policy time to catch up, since it may compare backups in the background.
 func (w *world) awaitThinning() {
-	keepsTooMany := func(s *source) bool { return s.fault == "" && !s.meetsLC1() && s.excess(s.mishaps) != "" }
+	keepsTooMany := func(s *source) bool { return s.fault == "" && s.excess(s.mishaps) != "" }
 	for began := time.Now(); time.Since(began) < nodetest.Patience && slices.ContainsFunc(w.sources, keepsTooMany); {
 		time.Sleep(20 * time.Second)
 		w.applyPolicies()

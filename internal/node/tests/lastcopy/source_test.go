@@ -25,9 +25,6 @@ type source struct {
 	jobs   []*job
 	steps  []step // those that it draws from
 
-	// strict has the open bugs count as faults.
-	strict bool
-
 	made, named, mishaps int
 	history              []string
 	fault                string // the first, after which it does nothing more
@@ -205,7 +202,7 @@ func (s *source) audit() {
 		s.note("the policy expires %v", gone)
 	}
 	for _, b := range gone {
-		if why := s.objection(b); why != "" && !b.couldGo && !s.meetsLC2(b) {
+		if why := s.objection(b); why != "" && !b.couldGo {
 			s.fail("%v has expired, but %s", b, why)
 		}
 	}
