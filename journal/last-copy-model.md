@@ -31,7 +31,7 @@ Seed 0 does not show EX1's emptied folder that exits 0, or EX4's cut-off dump, t
 
 ## What it found after the redesign
 
-[LC1](bugs/LC1-shrunk-job-stopped-the-thinning.md) and [LC2](bugs/LC2-cut-dumps-expired-a-whole-dated-one.md). About one source in ten met LC1. Both are fixed, and the model excuses neither.
+[LC1](bugs/LC1-shrunk-job-stopped-the-thinning.md) and [LC2](bugs/LC2-cut-dumps-expired-a-whole-dated-one.md). About one source in ten met LC1. Both are fixed, and the model excuses neither. Seed 4 still fails for [LC1a](bugs/LC1a-job-marked-as-shrunk-from-another.md), which keeps two backups too many there.
 
 Three more histories lost a last copy. The manual allows each, so the model now does too:
 

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/tools/knowntest"
 )
 
 // dumper saves a dump of some size under a job's name.
@@ -55,4 +56,21 @@ func TestLC2_TheWholeDatedDumpStaysWhenACutOneIsErased(t *testing.T) {
 		time.Sleep(time.Minute)
 	})
 	require.Empty(t, fault)
+}
+
+func TestKnownBug_LC1a_AJobIsMarkedAsShrunkFromAnotherOfItsPath(t *testing.T) {
+	fault := withDumps(t, func(s *source, _ dumper) {
+		save := func(name string, size int) {
+			j := &job{kind: ofTree, name: name, own: newTree()}
+			j.own.put("dump", size)
+			s.run(j, client.BackupOptions{})
+			require.Empty(s.T, s.fault)
+		}
+		s.inLull = true
+		for range 5 {
+			save("wiki", smallBytes)
+			save("orders", bulkBytes)
+		}
+	})
+	knowntest.Expect(t, fault == "", "a smaller job keeps only its newest backup: "+fault)
 }
