@@ -18,7 +18,7 @@ Fixed for receipts, in the client. Archives' seals are as before.
 
 With `--ca` it calls no node, and says so. `--json` has `confirmed`.
 
-**Not fixed.** An archive's seal is checked without a cluster, against the authorities that it names, and is not marked. What an export says of its case, beyond its receipts, is not confirmed. A config that has not reached the cluster since the rotation asks nobody.
+**Not fixed.** An archive's seal is checked without a cluster, against the authorities that it names, and is not marked. What an export says of its case, beyond its receipts, is not confirmed. A config that has not reached the cluster since the rotation asks nobody. `TestKnownBug_AR11_` shows the seal.
 
 **Test.** `TestAR11_TheClusterConfirmsOnlyItsOwnReceipts`.
 

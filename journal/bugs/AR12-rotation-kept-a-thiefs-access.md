@@ -26,7 +26,7 @@ A secret whose request has an unknown outcome moves to the file's `abandoned` li
 
 **Fix.** `init` notes that credential's key and rights in the secrets file, and every node's config has the note. A serial would not do, since the file's holder can choose one. The note is not in the map, because clients of 0.8.0 refuse a config whose map has an unknown field.
 
-**Not fixed.** An older cluster has no note, and nothing that it stores tells the two apart. Trusting neither would end every machine that its first administrator has enrolled. So it goes on as before, and the manual says so.
+**Not fixed.** An older cluster has no note, and nothing that it stores tells the two apart. Trusting neither would end every machine that its first administrator has enrolled. So it goes on as before, and the manual says so. `TestKnownBug_AR12_` shows it.
 
 **Tests.** The four `TestAR12_` in `node/tests/rotation/refused_test.go`, and `TestAR12_InitNotesItsAdministratorInEveryNodesConfig`.
 

@@ -107,6 +107,7 @@ func open(config ReplicaConfig, of scope) (*Replica, error) {
 		return r.current.Load().page(r.kinds, request), nil
 	})
 	config.Log.Watch(rsm.Records, func([]byte) { r.wake.Ring() })
+	config.Log.Watch(rsm.Settings, func([]byte) { r.wake.Ring() }) // its records count again once it has the new secret
 	return r, nil
 }
 

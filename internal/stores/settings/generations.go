@@ -10,7 +10,7 @@ import (
 )
 
 // A node on an image from before a rotation obeys whoever has the replaced master secret, so its map may be his.
-// Such a map adds nothing to the cluster's, and its node takes the cluster's in its place (R32).
+// Such a map adds to the cluster's only what protects data: see salvage (R32).
 //
 // A secret comes into force only once both sites have logged it. So whatever one site does by itself in a cut is done
 // on a map that has the secret, or else before the secret is in force anywhere, and is merged as always.

@@ -48,6 +48,13 @@ func unite(a []*site.Step, b ...*site.Step) []*site.Step {
 	return slices.CompactFunc(all, func(a, b *site.Step) bool { return compareSteps(a, b) == 0 })
 }
 
+func uniteLineages(a, b *site.Lineage) *site.Lineage {
+	return &site.Lineage{
+		Inherited: max(a.Inherited, b.Inherited), Forgotten: max(a.Forgotten, b.Forgotten),
+		Made: unite(a.Made, b.Made...), Voided: unite(a.Voided, b.Voided...), Edits: unite(a.Edits, b.Edits...),
+	}
+}
+
 // knows reports whether a change has gone into a map, or is void in it.
 func knows(l *site.Lineage, step *site.Step) bool {
 	return l.Has(step) || step.GetVersion() <= site.LastOf(l.GetVoided(), step.GetLife())

@@ -7,14 +7,14 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/site"
 )
 
-// meet is merge for maps of which one may have no say: it is from under a replaced master secret (generations.go),
-// or a second cluster's (sides.go). That one then adds nothing.
+// meet is merge for maps that may not have an equal say. One from under a replaced master secret adds only what
+// protects data (salvage.go), and a second cluster's adds nothing (sides.go).
 func meet(a, b *site.Map) *site.Map {
 	switch {
 	case outdates(a, b):
-		return supplant(a, b)
+		return salvage(a, b)
 	case outdates(b, a):
-		return supplant(b, a)
+		return salvage(b, a)
 	case !areTwoClusters(a, b):
 		return merge(a, b)
 	case prevails(a, b):

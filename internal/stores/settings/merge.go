@@ -62,15 +62,10 @@ func (p parted) takes(part uint32) (a, b bool) {
 
 // join takes the two maps apart. Where both have changed a part, it keeps what protects data.
 func join(a, b *site.Map) *site.Map {
-	p, la, lb := parted{a, b}, lineageOf(a), lineageOf(b)
+	p := parted{a, b}
 	m := p.shape()
-	m.Lineage = &site.Lineage{
-		Inherited: max(la.Inherited, lb.Inherited), Forgotten: max(la.Forgotten, lb.Forgotten),
-		Made: unite(la.Made, lb.Made...), Voided: unite(la.Voided, lb.Voided...), Edits: unite(la.Edits, lb.Edits...),
-	}
-	if lists := p.holds(); len(lists) > 0 {
-		m.SealedHolds, m.RivalHolds = lists[0], lists[1:]
-	}
+	m.Lineage = uniteLineages(lineageOf(a), lineageOf(b))
+	setHolds(m, p.holds())
 	m.Policies, m.Quotas, m.Credentials = p.policies(), p.quotas(), uniteCredentials(a.Credentials, b.Credentials)
 	return m
 }
@@ -95,6 +90,12 @@ func (p parted) shape() *site.Map {
 		kept, other = other, kept
 	}
 	m := shapeOf(kept)
+	advance(m, other)
+	return m
+}
+
+// advance takes into m's shape what never goes back, since data may rest on it.
+func advance(m, other *site.Map) {
 	m.Settings.MaxSkew = max(m.Settings.MaxSkew, other.Settings.MaxSkew)
 	m.Settings.FormatLevel = max(m.Settings.FormatLevel, other.Settings.FormatLevel)
 	for id, cell := range other.Cells[:min(len(m.Cells), len(other.Cells))] {
@@ -102,7 +103,6 @@ func (p parted) shape() *site.Map {
 			m.Cells[id] = cell
 		}
 	}
-	return m
 }
 
 func holdLists(m *site.Map) [][]byte {
@@ -119,8 +119,15 @@ func (p parted) holds() (lists [][]byte) {
 	if b {
 		lists = append(lists, holdLists(p.b)...)
 	}
+	return lists
+}
+
+// setHolds gives a map each of the lists once.
+func setHolds(m *site.Map, lists [][]byte) {
 	slices.SortFunc(lists, bytes.Compare)
-	return slices.CompactFunc(lists, bytes.Equal)
+	if lists = slices.CompactFunc(lists, bytes.Equal); len(lists) > 0 {
+		m.SealedHolds, m.RivalHolds = lists[0], lists[1:]
+	}
 }
 
 // pair is what two maps have under one name. Either may be nil.
@@ -172,6 +179,10 @@ func (p parted) policies() *policy.Set {
 	case !a:
 		return p.b.Policies
 	}
+	return p.policiesOfBoth()
+}
+
+func (p parted) policiesOfBoth() *policy.Set {
 	set := &policy.Set{LastEdit: p.a.Policies.GetLastEdit()}
 	var rivals []*policy.Policy
 	for _, both := range pairs(p.a.Policies.GetPolicies(), p.b.Policies.GetPolicies(), (*policy.Policy).GetName) {

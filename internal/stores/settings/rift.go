@@ -57,13 +57,14 @@ func (r *rift) isRecent() bool { return r != nil && time.Since(r.met) < riftMemo
 // checkNodes refuses to merge two parted maps unless each keeps its nodes at the site that goes by it.
 // A history has all its backups at both sites, so that site's nodes are enough for it.
 // Two maps that meet within one site may each be in use at the other too, and so must keep all their nodes.
+// So must one whose shape gives way only because its master secret has been replaced.
 func checkNodes(own, sent *site.Map, here vault.Site, sender vault.NodeID) error {
 	if !haveParted(own, sent) || areTwoClusters(own, sent) {
 		return nil
 	}
 	made := meet(own, sent)
 	ours, theirs := droppedBy(made, own), droppedBy(made, sent)
-	if from := sent.Node(sender); from != nil && from.SiteID() != here {
+	if from := sent.Node(sender); from != nil && from.SiteID() != here && !losesShape(own, sent) {
 		ours = slices.DeleteFunc(ours, func(n *site.Node) bool { return n.SiteID() != here })
 		theirs = slices.DeleteFunc(theirs, func(n *site.Node) bool { return n.SiteID() == here })
 	}

@@ -177,8 +177,8 @@ func (s *Service) warnOfMeeting(sent, made *site.Map) {
 	switch {
 	case ahead || behind:
 	case outdates(own, sent) || outdates(sent, own):
-		s.config.Logger.Warn("changes to the cluster's map that were made under a replaced master secret are void",
-			"version", made.Version)
+		s.config.Logger.Warn("the cluster's map was changed under a replaced master secret, and only what protects "+
+			"data stands: check the holds on sources, the policies and the settings", "version", made.Version)
 	case areTwoClusters(own, sent):
 		s.config.Logger.Warn("this cell was divided between two clusters, and this node has changed sides")
 	default:

@@ -3,6 +3,7 @@ package rotation
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -87,8 +88,8 @@ func TestAR4_AnOldImageCarriesNothingPastARotation(t *testing.T) {
 			require.Empty(t, quotas)
 			holds, err := officer.SourceHolds(h.Ctx)
 			require.NoError(t, err)
-			require.Len(t, holds, 1)
-			require.Equal(t, "court", holds[0].Name)
+			require.Len(t, holds, 21, "a hold stands whoever has placed it")
+			require.True(t, slices.ContainsFunc(holds, func(hold client.Hold) bool { return hold.Name == "court" }))
 		}
 		h.backUp(pc, "pc", 2)
 		h.restoresFromEachSiteAlone()
