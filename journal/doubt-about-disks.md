@@ -17,7 +17,7 @@ So each destruction leaves enough shards on disks that stay, and by induction th
 
 | Option | Verdict |
 | --- | --- |
-| A node that has lacked its shards, as in 0.8.0 | Not enough. A node that is down for 20 s has all its shards moved away, and lacks nothing on an empty disk. It stays as the fallback for a lost state folder. |
+| A node that has lacked its shards, as in 0.8.0 | Not enough. A node that is down for 20 s has all its shards moved away, and lacks nothing on an empty disk. It stays as a fallback. |
 | Each disk's identity in the cell's log | It needs level 5, and the log itself goes back with the disks. |
 | A stamp in the node's folders and in its state folder | Chosen. It needs no log and no format level. A count that rises hourly also shows old copies. |
 
@@ -40,11 +40,15 @@ The right disks still had the shards, and their first compaction dropped them, b
 
 I also took the log's seats to matter only with six wrong disks. Four are enough if all four vote ([KE8](bugs/KE8-seats-and-shards-on-wrong-disks.md)).
 
-I had a leaving node wait until it kept no replaced shard. The history check then hung: it empties disks, and later replaces a node, as the runbook of 0.8.0 allows. So a removal does not wait.
+I had a leaving node wait until it kept no replaced shard. The history check then hung: it empties disks, and later replaces a node, as the runbook of 0.8.0 allows. So a removal does not wait for the doubt to end.
+I then let the node take those shards with it, which put erased keys on removed disks ([TK6](bugs/TK6-removed-nodes-keep-erased-keys.md)). It now destroys them as it leaves.
+
+I trusted every node that remembered no stamp, as a new one. An upgraded node remembers none either, and nor does one that has lost its state folder ([TK2](bugs/TK2-upgrade-onto-empty-folders.md)).
 
 ## Limits
 
-- A node that an operator removes takes its shards of kept secrets with it, as a failed disk would.
+- A node that an operator removes destroys its shards of kept secrets, so the right disks may then have too few. One that is down takes them with it.
+- A node that remembers no stamp, and starts on an old copy of its own disk, is in doubt only if it lacks shards.
 - A backup that is made meanwhile has shards only on the wrong disks.
 - A node of 0.8.0 still destroys its shard at the switch. Below level 3 the log carries no earlier wraps.
 - An image of a whole machine brings its own state folder, and so is in doubt only if it lacks shards.

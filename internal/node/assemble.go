@@ -119,6 +119,7 @@ func (n *node) openCell() (err error) {
 		Stolen:             n.stolen,
 		ForceFromSurvivors: n.config.ForceFromSurvivors,
 		MayAbandon:         func(ctx context.Context) error { return n.rebuild.TwinComplete(ctx) },
+		OnFormerSeat:       func() { n.doubt.NoteFormerSeat() },
 		Uses:               catalog.Uses(),
 		Fingerprint:        catalog.Fingerprint,
 		Machines: map[rsm.Machine]rsm.Apply{

@@ -15,9 +15,11 @@ const doubtWarning = "the disk is not the one that was there before, or has lack
 	"former one: if this is the right disk and that is gone for good, run lockvault node accept-disk"
 
 // openDoubt finds out whether the node's folders are those that it last ran on. They must exist.
+// Call it before the cell runs, which fills an empty log.
 func (n *node) openDoubt() {
 	n.doubt = doubt.Open(doubt.Config{
 		FS: n.host.FS, Folders: []string{n.config.DataDir, n.keyDir()}, Mark: n.mark, Logger: n.logger,
+		Blank: n.cell.Applied() == 0 || n.hadNoSlots,
 	})
 	n.jobs = append(n.jobs, func(ctx context.Context) error {
 		n.doubt.Run(ctx, n.loggedRunTime)

@@ -31,6 +31,7 @@ func (n *node) placeKeys() error {
 		return vault.Errorf(vault.Invalid, "its key shards are in %s, where no erasure would reach them: set key_dir to %s again, or move them to %s",
 			former, filepath.Dir(former), n.keyDir())
 	}
+	n.hadNoSlots = !keys.KeptIn(n.host.FS, n.keyDir()) && !keys.KeptIn(n.host.FS, n.dir(keysDir))
 	copiedBy, err := keys.Place{
 		FS: n.host.FS, Dir: n.keyDir(), Former: n.dir(keysDir), AcceptCopies: n.config.AcceptCopyOnWrite || n.config.Dev,
 	}.Prepare()

@@ -59,6 +59,8 @@ type Config struct {
 	// MayAbandon, if set, returns nil if the cell's history could be had from elsewhere. It is asked before a
 	// node drops what no confirmed life has made up for, and when the members can never have a leader again.
 	MayAbandon func(ctx context.Context) error
+	// OnFormerSeat, if set, is called before the node joins, if the cell has known it with another log.
+	OnFormerSeat func()
 	// ForceFromSurvivors is the operator's word that a bare majority of the voters may
 	// start from the best of their logs, and that this node may drop its own for theirs.
 	// If one of their disks was rolled back, acknowledged commands may be lost (R16).

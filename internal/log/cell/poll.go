@@ -37,6 +37,9 @@ func (c *Cell) join() error {
 	for pause := firstPollPause; c.ctx.Err() == nil; pause = min(2*pause, lastPollPause) {
 		began := time.Now()
 		answers, v := c.poll(Farewell_STAYING)
+		if c.config.OnFormerSeat != nil && slices.ContainsFunc(answers, c.showsFormerSeat) {
+			c.config.OnFormerSeat()
+		}
 		if v.action == begin && c.heardOthers(answers, began) {
 			v = verdict{why: "more of the cell's nodes are starting"}
 		} else if c.abandons(answers) {
@@ -83,6 +86,13 @@ func (c *Cell) join() error {
 		}
 	}
 	return nil
+}
+
+// showsFormerSeat reports whether an answer's roster lists this node under the Raft ID of another log.
+func (c *Cell) showsFormerSeat(answer *Standing) bool {
+	return slices.ContainsFunc(answer.Charter.GetRoster().all(), func(id uint64) bool {
+		return nodeOf(id) == c.self.NodeID() && id != c.disk.id
+	})
 }
 
 // heardOthers reports whether a node that the answers lack has polled this one since.

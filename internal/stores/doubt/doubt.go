@@ -3,8 +3,9 @@
 // holds is never a reason to destroy anything elsewhere (R14, R21).
 //
 // A node comes into doubt if its folders do not bear the stamp that its state folder remembers, or if it lacks shards
-// that are its own. The doubt is kept on the disk. It ends after a week of the cell's logged run time, or on an
-// administrator's word that the former disk is gone for good.
+// that are its own. Where no stamp is remembered, any other sign of a former disk does as well. The doubt is kept on
+// the disk. It ends after a week of the cell's logged run time, or on an administrator's word that the former disk is
+// gone for good.
 package doubt
 
 import (
@@ -36,6 +37,8 @@ type Config struct {
 	FS vfs.FS
 	// Folders are those of the node's data and keys. They exist.
 	Folders []string
+	// Blank says that they lack something which every start leaves there.
+	Blank bool
 	// Mark remembers the stamp outside them. Without one, only a lack of shards raises doubt.
 	Mark   *highwater.Mark
 	Logger *slog.Logger
@@ -44,6 +47,8 @@ type Config struct {
 // Disk is the doubt about one node's folders. A nil one is never in doubt.
 type Disk struct {
 	config Config
+	// unvouched says that no stamp was remembered: the node is new, newly upgraded, or has lost its state folder.
+	unvouched bool
 	// shown is a copy of stamp, for readers that must not wait for the disk.
 	shown atomic.Pointer[stamp]
 
@@ -55,9 +60,9 @@ type Disk struct {
 
 // Open compares the folders' stamps with the one that the mark remembers, and renews them.
 func Open(config Config) *Disk {
-	d := &Disk{config: config}
 	remembered, known := rememberedStamp(config.Mark)
-	isOther := false
+	d := &Disk{config: config, unvouched: !known}
+	isOther := !known && config.Blank && config.Mark.Value().Founded // earlier releases kept a mark, but no stamp
 	for _, dir := range config.Folders {
 		found := readStamp(config.FS, dir)
 		isOther = isOther || known && !found.follows(remembered)
@@ -101,6 +106,14 @@ func (d *Disk) NoteLack() {
 	}
 	d.stamp.Disk, d.stamp.Left = newDiskID(), Period
 	d.renew()
+}
+
+// NoteFormerSeat takes word that the cell has known the node with another log. That happens on the right disk too, as
+// after rot, so it counts only where no stamp could tell.
+func (d *Disk) NoteFormerSeat() {
+	if d.unvouched {
+		d.NoteLack()
+	}
 }
 
 // Accept ends the doubt that ID named. A request that is late thus says nothing of a later disk.

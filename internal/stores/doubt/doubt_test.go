@@ -33,10 +33,13 @@ func newHost(t *testing.T) host {
 }
 
 func (h host) start(disk vfs.FS) *doubt.Disk {
+	_, absent := disk.Stat(folders[0])
 	for _, dir := range folders {
 		require.NoError(h, disk.MkdirAll(dir, 0o700))
 	}
-	return doubt.Open(doubt.Config{FS: disk, Folders: folders, Mark: h.mark, Logger: slog.New(slog.DiscardHandler)})
+	return doubt.Open(doubt.Config{
+		FS: disk, Folders: folders, Blank: absent != nil, Mark: h.mark, Logger: slog.New(slog.DiscardHandler),
+	})
 }
 
 func copyOf(disk *disktest.Disk) *disktest.Disk {
@@ -114,4 +117,32 @@ func TestR14_AWordIsForOneDisk(t *testing.T) {
 	d.NoteLack()
 	require.False(t, d.InDoubt(), "its repairs may go on")
 	require.False(t, h.start(disk).InDoubt())
+}
+
+func TestTK2_WithoutAStampOtherSignsOfAFormerDiskCount(t *testing.T) {
+	for name, one := range map[string]struct{ stamped, marked, filled, seated, inDoubt bool }{
+		"a new node":                        {},
+		"upgraded on its own disk":          {marked: true, filled: true},
+		"upgraded on an empty disk":         {marked: true, inDoubt: true},
+		"without its state folder":          {filled: true},
+		"without its state folder and disk": {seated: true, inDoubt: true},
+		"with a new log on its own disk":    {stamped: true, marked: true, filled: true, seated: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h, disk := newHost(t), disktest.New()
+			if one.stamped {
+				h.start(disk)
+			}
+			if one.filled {
+				require.NoError(t, disk.MkdirAll(folders[0], 0o700))
+			}
+			require.NoError(t, h.mark.Raise(highwater.Level{Founded: one.marked}))
+			d := h.start(disk)
+			if one.seated {
+				d.NoteFormerSeat()
+			}
+			require.Equal(t, one.inDoubt, d.InDoubt())
+			require.Equal(t, one.inDoubt, h.start(disk).InDoubt(), "after a restart")
+		})
+	}
 }

@@ -163,8 +163,8 @@ func (s *Service) rewrapAll(ctx context.Context, generation uint32) bool {
 
 var shedCall = wire.NewMethod[Blob, Blob]("keys.shed", vault.RoleNode, wire.Ordinary)
 
-// serveShed returns once this node has destroyed the shards of every secret that is closed. Its reply names one that
-// it retains although an earlier master secret wraps it, if there is any.
+// serveShed returns once this node has destroyed the shards of every secret that is closed. It fails if the node
+// retains one that an earlier master secret wraps, since a leader of 0.8.0 looks at nothing but the error.
 func (s *Service) serveShed(ctx context.Context, _ *vault.Identity, _ *Blob) (*Blob, error) {
 	if err := s.Log.Barrier(ctx); err != nil {
 		return nil, err
@@ -176,14 +176,11 @@ func (s *Service) serveShed(ctx context.Context, _ *vault.Identity, _ *Blob) (*B
 	if err := s.examine(ctx, s.mismatches(held, func() {}), false); err != nil {
 		return nil, err
 	}
-	state, release := s.Log.Snapshot()
-	defer release()
-	for name := range s.retained.copied() {
-		b := catalog.Kept(state, name.backup)
-		// Only another history of the log has the wrap of a secret that this one does not carry.
-		if wrap := earlierWrap(s.wrapIn(b), name.secret); b != nil && GenerationOf(wrap.GetWrapped()) < s.ring().InForce() {
-			return &Blob{Items: name.append(nil)}, nil
-		}
+	// Only another history of the log has the wrap of a secret that this one does not carry.
+	if s.retainsAny(func(successor *catalog.Wrap, secret uint64) bool {
+		return GenerationOf(earlierWrap(successor, secret).GetWrapped()) < s.ring().InForce()
+	}) {
+		return nil, s.errRetains()
 	}
 	return new(Blob), nil
 }
@@ -194,22 +191,18 @@ func (s *Service) shedEverywhere(ctx context.Context) (done, retained bool) {
 	ctx, cancel := context.WithTimeout(ctx, scrubPatience)
 	defer cancel()
 	members := s.Peers.Members()
-	replies := make(chan *Blob, len(members))
+	outcomes := make(chan error, len(members))
 	for _, node := range members {
 		go func() {
-			reply, err := shedCall.Call(ctx, s.Peers.Node(node.NodeID()), new(Blob))
-			if err != nil {
-				reply = nil
-			}
-			replies <- reply
+			_, err := shedCall.Call(ctx, s.Peers.Node(node.NodeID()), new(Blob))
+			outcomes <- err
 		}()
 	}
 	missed := 0
 	for range members {
-		if reply := <-replies; reply == nil {
+		if err := <-outcomes; err != nil {
 			missed++
-		} else if len(reply.Items) > 0 {
-			retained = true
+			retained = retained || isRetaining(err)
 		}
 	}
 	return missed <= vault.CellFailures && !retained, retained

@@ -1,6 +1,7 @@
 package keys
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -21,8 +22,15 @@ var leaveCall = wire.NewMethod[Blob, Blob]("keys.leave", vault.RoleNode, wire.Or
 // leaveTime is how long a node takes no shards after it has listed its own. Its dismissal follows within that.
 const leaveTime = 2 * time.Minute
 
-func (s *Service) serveLeave(context.Context, *vault.Identity, *Blob) (*Blob, error) {
+// partingStep is how many backups a leaving node examines between two looks at its time.
+const partingStep = 1 << 12
+
+func (s *Service) serveLeave(ctx context.Context, _ *vault.Identity, _ *Blob) (*Blob, error) {
 	s.listedToLeave.Store(new(time.Now()))
+	s.closeBeforeLeaving(ctx)
+	if s.retainsAny(func(successor *catalog.Wrap, _ uint64) bool { return len(successor.GetNodes()) > 0 }) {
+		return nil, s.errRetains()
+	}
 	reply := new(Blob)
 	for _, id := range s.slots.backups() {
 		for _, secret := range s.slots.secrets(id) {
@@ -32,27 +40,47 @@ func (s *Service) serveLeave(context.Context, *vault.Identity, *Blob) (*Blob, er
 	return reply, nil
 }
 
+// closeBeforeLeaving destroys as many shards of replaced secrets as the leader's patience allows.
+// A failure is no reason to stay, or a node with a bad disk could never be replaced.
+func (s *Service) closeBeforeLeaving(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, site.CallTimeout/2)
+	defer cancel()
+	for some := range slices.Chunk(s.slots.backups(), partingStep) {
+		if err := cmp.Or(ctx.Err(), s.examine(ctx, some, false)); err != nil {
+			s.Logger.Warn("key slots could not be checked", "error", err)
+			return
+		}
+	}
+}
+
+func (s *Service) isAboutToLeave() bool {
+	listed := s.listedToLeave.Load()
+	return listed != nil && time.Since(*listed) < leaveTime
+}
+
 // unlessLeaving follows a store, so that each shard is either listed or counts as not stored.
 func (s *Service) unlessLeaving() error {
-	if listed := s.listedToLeave.Load(); listed != nil && time.Since(*listed) < leaveTime {
+	if s.isAboutToLeave() {
 		return vault.Errorf(vault.Unavailable, "%s is about to leave its cell", s.Peers.Self().Name)
 	}
 	return nil
 }
 
 // Release has some leaving nodes take no more shards, and returns those that hold none of a key that is logged or may yet be.
+// They have destroyed their shards of replaced secrets too.
 // One that does not answer is among them, or a dead one could never be replaced.
 func (s *Service) Release(ctx context.Context, nodes []uint32) (free []uint32, _ error) {
 	if len(nodes) == 0 {
 		return nil, nil
 	}
-	held := make([][]secretName, len(nodes))
+	held, retaining := make([][]secretName, len(nodes)), make([]bool, len(nodes))
 	asking, done := context.WithTimeout(ctx, site.CallTimeout)
 	defer done()
 	var all sync.WaitGroup
 	for i, node := range nodes {
 		all.Go(func() {
-			if reply, err := leaveCall.Call(asking, s.Peers.Node(vault.NodeID(node)), new(Blob)); err == nil {
+			reply, err := leaveCall.Call(asking, s.Peers.Node(vault.NodeID(node)), new(Blob))
+			if retaining[i] = isRetaining(err); err == nil {
 				held[i], _ = parseItems(reply, nameSize, parseName)
 			}
 		})
@@ -64,7 +92,7 @@ func (s *Service) Release(ctx context.Context, nodes []uint32) (free []uint32, _
 	state, release := s.Log.Snapshot()
 	defer release()
 	for i, node := range nodes {
-		if !slices.ContainsFunc(held[i], func(name secretName) bool {
+		if !retaining[i] && !slices.ContainsFunc(held[i], func(name secretName) bool {
 			b := catalog.Kept(state, name.backup)
 			return s.isOpen(state, name) && (b == nil || slices.Contains(s.wrapIn(b).GetNodes(), node) || s.maySwitch(b, name))
 		}) {

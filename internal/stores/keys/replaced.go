@@ -97,7 +97,7 @@ func (s *Service) closable(ctx context.Context, shards []replacedShard) (proved 
 		return nil
 	}
 	// A node that is trusted now has been on one disk since it stored its shard of a wrap that was logged before.
-	trusted := s.trustedNodes(ctx)
+	trusted := s.provingNodes(ctx)
 	order := slices.DeleteFunc(s.askingOrder(), func(node vault.NodeID) bool { return !trusted[uint32(node)] })
 	for some := range slices.Chunk(shards, idleRepairStep) {
 		var tried []replacedShard
@@ -119,6 +119,40 @@ func (s *Service) closable(ctx context.Context, shards []replacedShard) (proved 
 	}
 	return proved
 }
+
+// provingNodes returns those whose shards of a successor count. A node that is being dismissed takes any node's: its
+// own shards will be of no use to the cell, whatever disks return, and no erasure would reach them.
+func (s *Service) provingNodes(ctx context.Context) nodeSet {
+	if !s.isAboutToLeave() {
+		return s.trustedNodes(ctx)
+	}
+	all := nodeSet{}
+	for _, node := range s.Peers.Members() {
+		all[node.Id] = true
+	}
+	return all
+}
+
+// retainsAny reports whether this node retains a shard that matters, and is worth waiting for. That of a lost key is
+// not: no successor opens the key, so the shard stays in case a disk comes back.
+func (s *Service) retainsAny(matters func(successor *catalog.Wrap, secret uint64) bool) bool {
+	state, release := s.Log.Snapshot()
+	defer release()
+	for name := range s.retained.copied() {
+		b := catalog.Kept(state, name.backup)
+		if b != nil && !catalog.KeyLost(state, name.backup) && matters(s.wrapIn(b), name.secret) {
+			return true
+		}
+	}
+	return false
+}
+
+// errRetains is the answer to a leader that is to wait for a retained shard. No fault of a call has its kind.
+func (s *Service) errRetains() error {
+	return vault.Errorf(vault.Locked, "%s keeps key shards that repair has replaced", s.Peers.Self().Name)
+}
+
+func isRetaining(err error) bool { return vault.KindOf(err) == vault.Locked }
 
 func (s *Service) opensWith(id vault.BackupID, wrap *catalog.Wrap, got gathered) bool {
 	if got.isShort() {

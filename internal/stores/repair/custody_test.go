@@ -1,6 +1,7 @@
 package repair_test
 
 import (
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/lockvault/lockvault/internal/stores/doubt"
 	"github.com/lockvault/lockvault/internal/tools/packstest"
 )
 
@@ -51,6 +53,29 @@ func TestMergingGoesOnBesideTwoNewDisksAndOnceMoreAreAccepted(t *testing.T) {
 			require.EqualValues(t, 1, c.Report(0).Cell.Packs)
 		})
 	}
+}
+
+func TestMergingResumesByItselfAWeekAfterThreeNewDisks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := packstest.New(t, 1)
+		all, emptied := smallPacksAtEast(c), []int{1, 2, 3}
+		c.Wipe(emptied...)
+		var logged atomic.Int64
+		for _, i := range emptied {
+			go c.Nodes[i].Doubt.Run(t.Context(), func() time.Duration { return time.Duration(logged.Load()) })
+		}
+		time.Sleep(time.Minute)
+		packsAfter := func(runTime time.Duration) uint64 {
+			logged.Store(int64(runTime))
+			time.Sleep(2 * time.Minute)
+			c.Reclaim(all.Refs...)
+			time.Sleep(time.Minute)
+			return c.Report(0).Cell.Packs
+		}
+		require.EqualValues(t, smallPacks, packsAfter(doubt.Period-time.Minute))
+		require.EqualValues(t, 1, packsAfter(doubt.Period))
+		c.MustRead(0, all)
+	})
 }
 
 func TestARefillWithThreeNewDisksWidensOnlyWhatTheTwinHas(t *testing.T) {

@@ -150,3 +150,20 @@ func TestR15_AnErasureDestroysTheSecretsThatAreKept(t *testing.T) {
 		require.Empty(w.T, w.secretsAt(1)[w.ids[at]])
 	})
 }
+
+func TestTK6_NodesInDoubtLeaveWithNoKeyShard(t *testing.T) {
+	inWard(t, vault.ProofLevel, func(w *ward) {
+		west := slices.Clone(w.Site(1))
+		w.startOnEmptyDisks(west)
+		w.Healthy()
+		for _, m := range west[:4] {
+			w.Boot(w.Reshape(w.WithNodes(&client.Reshaping{Drain: []uint32{uint32(m.Config.ID)}}, 1, 0, 1)))
+			time.Sleep(nodetest.SettleTime)
+			w.Healthy()
+			require.Empty(w.T, nodetest.SlotsOn(w.T, m.Disk), "no erasure reaches %s", m.Config.Self().Name)
+		}
+		for i, id := range w.ids {
+			nodetest.Restores(w.T, w.Client("west"), id, nodetest.NoiseBytes(uint64(i), backupBytes))
+		}
+	})
+}
