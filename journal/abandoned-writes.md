@@ -19,13 +19,15 @@ These were reasoned, and only the last was built.
 A version records `sent`: its signature's date, plus the time for which its body kept coming. A gap in the body counts for 5 s at most, since bytes may lie in a buffer. So a slow upload counts from its end, and a frozen endpoint gains little.
 A write is refused if the present version's `sent` is over 5 s after its own. For one client both dates are of one clock, however wrong that is. The gateway judges a put at each try of its commit, so an endpoint may freeze at any point. A delete names the version that it erases, so the endpoint can judge that.
 
-Two clients may have different clocks. A write whose `sent` is within 5 s of the gateway's clock is not late, and is never refused, so a fast clock closes no key. A slow one gets one 503. If it repeats the request with the same lag, it has evidently heard the answer, and the endpoint dates the repeat by its arrival.
+Two clients may have different clocks. A write whose `sent` is within 5 s of the gateway's clock is not late, and is never refused, so a fast clock closes no key. A slow one gets 503. If it signs a write of the same object again at least 3 s later, and that arrives with the same lag, the lag is its clock's. That write is then not judged, and its version has no date.
+The first form of this rule went by the request's address and lag alone, and [a tester broke it](bugs/TS1-stale-writes-vouched-for-each-other.md).
 
 ## The gap that remains
 
 A stale write erases a newer version only if its connection looks open when the endpoint last looks, or the endpoint freezes after that look, **and** one of these holds:
 
-- The cluster is below level 5, or the newer version was written by an endpoint of 0.8.0, and so has no date.
+- The cluster is below level 5, or the newer version was written by an endpoint of 0.8.0 or by such a repeat, and so has no date.
+- Two stale writes of one object were signed 3 s or more apart, and are held up equally long.
 - The newer version was signed within 5 s of it, or 10 s if the freeze fell inside its body.
 - It is presigned, and was held up before the endpoint read it. Nothing in such a request says when it was sent.
 - The client's clock is fast by just the delay, to within 5 s, or the newer version's writer has a slower clock.

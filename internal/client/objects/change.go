@@ -253,7 +253,7 @@ func (b *Bucket) tryErasing(ctx context.Context, d deletion, earlier *api.Stored
 	if err := d.check.on(newest); err != nil {
 		return nil, err
 	}
-	if err := b.session.checkOvertaken(newest.Object); err != nil {
+	if err := b.checkOvertaken(newest.Object); err != nil {
 		return nil, err
 	}
 	if err := b.eraseAll(ctx, rest); err != nil {

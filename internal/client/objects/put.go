@@ -53,7 +53,7 @@ func (b *Bucket) Put(ctx context.Context, put *Put) (*api.StoredObject, error) {
 		if err := body.end(); err != nil {
 			return nil, err
 		}
-		o.Sent = b.session.sent(o)
+		o.Sent = b.sent(o)
 		return o, b.session.checkWaiting()
 	}
 	if len(put.Joined) == 0 {
@@ -73,7 +73,7 @@ func (b *Bucket) Put(ctx context.Context, put *Put) (*api.StoredObject, error) {
 	case api.RefusedWith(err, api.ErrBucketGone):
 		return nil, ErrNoBucket
 	case api.RefusedWith(err, api.ErrOvertaken):
-		return nil, b.session.overtaken()
+		return nil, b.overtaken(o)
 	case api.RefusedWith(err, api.ErrUploadEnded), kind == vault.NotFound && b.hasEnded(ctx, o): // its parts went with it
 		return nil, ErrNoUpload
 	case kind == vault.Locked && o.Condition != nil:

@@ -11,10 +11,11 @@ import (
 type Sender interface {
 	// Waits reports whether it may still be waiting for the answer.
 	Waits() bool
-	// Sent returns when it had sent all that has been read of its request, by its own clock.
-	Sent() time.Time
-	// NoteOvertaken is called before the request fails with ErrOvertaken.
-	NoteOvertaken()
+	// Sent returns when it had sent all that has been read of its request, by its own clock. That is the zero time if
+	// it is known to be waiting for this write of an object, and its clock is known to be wrong.
+	Sent(object string) time.Time
+	// NoteOvertaken is called before its write of an object fails with ErrOvertaken.
+	NoteOvertaken(object string)
 }
 
 // ErrHungUp refuses a write that nobody waits for.
@@ -32,22 +33,26 @@ func (s *Session) checkWaiting() error {
 }
 
 // sent returns a new object's Sent, by which the cluster refuses it if it has been overtaken.
-func (s *Session) sent(o *api.Object) int64 {
+func (b *Bucket) sent(o *api.Object) int64 {
+	s := b.session
 	if s.Sender == nil || o.Kind == api.Object_UPLOAD || s.config.Cluster.Map().Level() < vault.ProofLevel {
 		return 0
 	}
-	return s.Sender.Sent().UnixMilli()
+	if sent := s.Sender.Sent(b.Name + string(o.Name())); !sent.IsZero() {
+		return sent.UnixMilli()
+	}
+	return 0
 }
 
 // checkOvertaken refuses the deletion of a version that was sent well after the request.
-func (s *Session) checkOvertaken(version *api.Object) error {
-	if sent := s.sent(version); api.MayBeOvertaken(sent, time.Now()) && version.Overtakes(sent) {
-		return s.overtaken()
+func (b *Bucket) checkOvertaken(version *api.Object) error {
+	if sent := b.sent(version); api.MayBeOvertaken(sent, time.Now()) && version.Overtakes(sent) {
+		return b.overtaken(version)
 	}
 	return nil
 }
 
-func (s *Session) overtaken() error {
-	s.Sender.NoteOvertaken()
+func (b *Bucket) overtaken(o *api.Object) error {
+	b.session.Sender.NoteOvertaken(b.Name + string(o.Name()))
 	return ErrOvertaken
 }

@@ -40,7 +40,7 @@ type endpoint struct {
 }
 
 func newEndpoint(life context.Context, config Config) *endpoint {
-	refused, _ := lru.New[[2]string, time.Duration](maxRefusals) // it fails only for a size below one
+	refused, _ := lru.New[[2]string, signing](maxRefusals) // it fails only for a size below one
 	return &endpoint{
 		life: life, store: config.Store, logger: config.Logger, refusals: refused,
 		uploads: semaphore.NewWeighted(transferBudget), downloads: semaphore.NewWeighted(transferBudget),

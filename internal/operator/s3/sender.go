@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,46 +25,51 @@ const (
 	// hangUpPoll is how often a write that is under way looks at its connection.
 	hangUpPoll = time.Second
 	// sameLag is how far the lags of two requests may differ if a wrong clock is the cause of both.
-	sameLag = 2 * time.Second
+	sameLag = 1500 * time.Millisecond
+	// repeatAfter is well above that. So of two requests that were held up together, neither passes for the other's repeat.
+	repeatAfter = 3 * time.Second
 	// maxRefusals is how many refused writes an endpoint remembers.
 	maxRefusals = 4096
 )
 
-// refusals holds how far the signatures of overtaken writes lagged behind their arrival, by access key and address.
-// A client that repeats such a write with the same lag has heard the refusal, so its clock is wrong and nothing is late.
-type refusals = lru.Cache[[2]string, time.Duration]
+// signing is a request's date by its client's clock, and how far that lagged behind its arrival.
+type signing struct {
+	date time.Time
+	lag  time.Duration
+}
+
+func (s signing) lagsLike(other signing) bool { return (s.lag - other.lag).Abs() <= sameLag }
+
+// refusals holds the first of a run of overtaken writes, by access key and object. If a client signs the same write again
+// some seconds later, and it arrives with the same lag, then its clock is wrong and nothing is late.
+type refusals = lru.Cache[[2]string, signing]
 
 // sender is the objects.Sender of one request.
 type sender struct {
-	conn     *net.TCPConn
-	refusals *refusals
-	asked    [2]string
+	conn      *net.TCPConn
+	refusals  *refusals
+	accessKey string
+	signing
 
-	began time.Time
-	lag   time.Duration
 	// sending is how many nanoseconds the client has been seen to spend on the body.
 	sending atomic.Int64
 	// changing is set once the request has come to its first change.
 	changing atomic.Bool
+	// proven has the objects for which it is such a repeat. A refusal vouches for one request only.
+	proven sync.Map
 }
 
 // newSender dates a presigned request by its arrival, since its signature may be days old.
 func (r *request) newSender() *sender {
-	s := &sender{
-		conn: leased(r.http.Conn()).TCPConn, refusals: r.refusals, began: r.http.Time(),
-		asked: [2]string{r.session.Key.AccessKey, string(r.http.Host()) + string(r.http.RequestURI())},
-	}
+	arrived := r.http.Time()
 	signed, err := time.Parse(signedLayout, cmp.Or(r.header("X-Amz-Date"), r.header("Date")))
 	if err != nil {
-		return s
+		signed = arrived
 	}
-	s.lag = s.began.Sub(signed)
-	if earlier, refused := s.refusals.Get(s.asked); !refused || (s.lag-earlier).Abs() > sameLag {
-		s.began = signed
-	} else {
-		s.refusals.Remove(s.asked)
+	return &sender{
+		conn: leased(r.http.Conn()).TCPConn, refusals: r.refusals, accessKey: r.session.Key.AccessKey,
+		signing: signing{date: signed, lag: arrived.Sub(signed)},
 	}
-	return s
 }
 
 func (s *sender) Waits() bool {
@@ -71,9 +77,24 @@ func (s *sender) Waits() bool {
 	return !hasHungUp(s.conn)
 }
 
-func (s *sender) Sent() time.Time { return s.began.Add(time.Duration(s.sending.Load())) }
+func (s *sender) Sent(object string) time.Time {
+	first, refused := s.refusals.Get([2]string{s.accessKey, object})
+	if refused && s.lagsLike(first) && s.date.Sub(first.date) >= repeatAfter {
+		s.refusals.Remove([2]string{s.accessKey, object})
+		s.proven.Store(object, true)
+	}
+	if _, proven := s.proven.Load(object); proven {
+		return time.Time{}
+	}
+	return s.date.Add(time.Duration(s.sending.Load()))
+}
 
-func (s *sender) NoteOvertaken() { s.refusals.Add(s.asked, s.lag) }
+func (s *sender) NoteOvertaken(object string) {
+	asked := [2]string{s.accessKey, object}
+	if first, refused := s.refusals.Get(asked); !refused || !s.lagsLike(first) {
+		s.refusals.Add(asked, s.signing)
+	}
+}
 
 // whileWaiting returns a context that ends soon after the client hangs up during a change, so that none waits out a cut
 // with nobody to tell. Until then the request goes on, since a body that breaks off has an answer of its own.

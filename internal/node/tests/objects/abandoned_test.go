@@ -15,6 +15,7 @@ import (
 	"github.com/lockvault/lockvault/internal/client/backup"
 	"github.com/lockvault/lockvault/internal/client/objects"
 	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/tools/knowntest"
 )
 
 // sender is the client of one request.
@@ -23,9 +24,9 @@ type sender struct {
 	hungUp, overtaken bool
 }
 
-func (s *sender) Waits() bool     { return !s.hungUp }
-func (s *sender) Sent() time.Time { return s.sent }
-func (s *sender) NoteOvertaken()  { s.overtaken = true }
+func (s *sender) Waits() bool           { return !s.hungUp }
+func (s *sender) Sent(string) time.Time { return s.sent }
+func (s *sender) NoteOvertaken(string)  { s.overtaken = true }
 
 // from returns the bucket as a request of some client sees it.
 func (s *store) from(at int, who *sender) *objects.Bucket {
@@ -131,5 +132,13 @@ func TestMA4_AWriteCallsOffADeletionThatWasLeftHalfDone(t *testing.T) {
 			require.ErrorIs(t, s.session(at).ChangeBucket(t.Context(), api.BucketChange_DELETE, mark), vault.Locked)
 			s.requireShows("k", "v")
 		}
+	})
+}
+
+func TestKnownBug_TS3_ASlowClockReplacesWhatAnotherHasJustPut(t *testing.T) {
+	withStoreAt(t, vault.ProofLevel, func(t *testing.T, s *store) {
+		s.mustPut(s.now(1), text("k", "v"))
+		_, err := s.from(0, &sender{sent: time.Now().Add(-time.Minute)}).Delete(t.Context(), []byte("k"), nil)
+		knowntest.Expect(t, err == nil, "a client whose clock is within 15 minutes can delete an object")
 	})
 }
