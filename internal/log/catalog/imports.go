@@ -121,6 +121,9 @@ func (b *Backup) wayOfUpload() wayIn {
 	return byDating
 }
 
+// IsArchived reports whether an archive that has not been retired holds a copy of the backup.
+func (b *Backup) IsArchived() bool { return slices.ContainsFunc(b.Holds, isForArchive) }
+
 func isForArchive(hold *api.Hold) bool { return hold.Archive != "" }
 
 // ageAtImport is how old the backup was when this cluster began to count its age.

@@ -13,6 +13,7 @@ import (
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/client/objects"
 	"github.com/lockvault/lockvault/internal/protocol/api"
+	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -157,4 +158,38 @@ func TestAR1_AVersionEntersOnlyABucketThatHasVersions(t *testing.T) {
 			require.Equal(o, "second", e.get("db.sql"))
 		})
 	})
+}
+
+// importTwoClusters imports an object of one key from each of two other clusters. It reports whether the first one's is still listed.
+func importTwoClusters(o office, retireFirst bool) (kept bool, _ error) {
+	var dirs []string
+	for _, clinic := range []string{"a", "b"} {
+		o.elsewhere(func(there office) {
+			there.withBucket().put("db.sql", clinic)
+			dir, _ := there.written(clinic, false)
+			dirs = append(dirs, dir)
+		})
+	}
+	here := o.withBucket()
+	o.imported(dirs[0])
+	if retireFirst {
+		require.NoError(o, o.retire("a"))
+	}
+	_, err := o.tryImport(dirs[1])
+	time.Sleep(time.Minute) // for the bucket's keepers to sweep
+	return here.get("db.sql") == "a", err
+}
+
+func TestTS2_AnImportOverwritesNoObjectWhoseArchiveIsRetired(t *testing.T) {
+	inOffice(t, func(o office) {
+		kept, err := importTwoClusters(o, true)
+		require.ErrorContains(o, err, "would overwrite")
+		require.True(o, kept)
+	})
+}
+
+func TestKnownBug_TS2_AnImportOverwritesNoOtherClustersObject(t *testing.T) {
+	var kept bool
+	inOffice(t, func(o office) { kept, _ = importTwoClusters(o, false) })
+	knowntest.Expect(t, kept, "an import replaces no object that came from another cluster")
 }
