@@ -33,5 +33,7 @@ A stale write erases a newer version only if its connection looks open when the 
 - The client's clock is fast by just the delay, to within 5 s, or the newer version's writer has a slower clock.
 - The newer version commits between the gateway's look and the log's entry. That is milliseconds, unless the gateway stalls too. An endpoint that is awake then ends the upload within a second of the hang-up.
 
+The completion of a multipart upload goes on after a hang-up, since a large one may outlast every try of its client. Only the dates guard it.
+
 A stale PUT can also bring back a key that was deleted meanwhile, in a bucket without versioning, since nothing is left to compare with. That erases nothing.
 In a bucket with versioning no write erases anything, and the gap can only show the wrong version.

@@ -85,5 +85,8 @@ func (j *Job) bringPast(request *api.CommitRequest) {
 		root := request.Manifest.Root
 		request.Manifest, request.Incomplete = j.Copy.Manifest.CloneVT(), j.Past.Incomplete
 		request.Manifest.Root = root
+		if object := request.Manifest.Object; object != nil && j.Cluster.Map().Level() < vault.ProofLevel {
+			object.Sent = 0 // a node of 0.8.0 would refuse the field
+		}
 	}
 }

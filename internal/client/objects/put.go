@@ -53,7 +53,10 @@ func (b *Bucket) Put(ctx context.Context, put *Put) (*api.StoredObject, error) {
 		if err := body.end(); err != nil {
 			return nil, err
 		}
-		o.Sent = b.sent(o)
+		// A large completion may outlast every try of its client, which then finds it made. Its upload completes only once.
+		if o.Sent = b.sent(o); len(o.Completes()) > 0 {
+			return o, nil
+		}
 		return o, b.session.checkWaiting()
 	}
 	if len(put.Joined) == 0 {

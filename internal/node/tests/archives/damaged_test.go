@@ -47,6 +47,8 @@ func TestAR7_AnImportAddsACopyBesideADamagedBackup(t *testing.T) {
 		require.Equal(o, "a dump", bucket.get("db.sql"))
 		require.Equal(o, o.listing(locked).LockedUntil, o.listing(copies[locked]).LockedUntil)
 		require.Equal(o, copies, o.imported(dir), "a repeat adds nothing")
+		require.ErrorContains(o, errOf(o.Hold(o.Ctx, locked, "court", "order 8")), copies[locked].String())
+		require.ErrorContains(o, errOf(o.Lock(o.Ctx, locked, span(o.T, "5y"))), copies[locked].String())
 
 		require.NoError(o, o.retire("jan"))
 		require.ErrorContains(o, errOf(o.Erase(o.Ctx, copies[once])), "court")

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/backup"
 	"github.com/lockvault/lockvault/internal/client/objects"
@@ -136,9 +137,33 @@ func TestMA4_AWriteCallsOffADeletionThatWasLeftHalfDone(t *testing.T) {
 }
 
 func TestKnownBug_TS3_ASlowClockReplacesWhatAnotherHasJustPut(t *testing.T) {
+	var err error
 	withStoreAt(t, vault.ProofLevel, func(t *testing.T, s *store) {
 		s.mustPut(s.now(1), text("k", "v"))
-		_, err := s.from(0, &sender{sent: time.Now().Add(-time.Minute)}).Delete(t.Context(), []byte("k"), nil)
-		knowntest.Expect(t, err == nil, "a client whose clock is within 15 minutes can delete an object")
+		_, err = s.from(0, &sender{sent: time.Now().Add(-time.Minute)}).Delete(t.Context(), []byte("k"), nil)
 	})
+	knowntest.Expect(t, err == nil, "a client whose clock is within 15 minutes can delete an object")
+}
+
+func TestMA1_ACompletionOutlastsItsClientsPatience(t *testing.T) {
+	withStoreAt(t, vault.ProofLevel, func(t *testing.T, s *store) {
+		upload := s.mustPut(s.east, &objects.Put{Object: &api.Object{Kind: api.Object_UPLOAD, Key: []byte("k")}}).Backup.Id
+		part := text("k", "v")
+		part.Object.Kind, part.Object.Upload, part.Object.Part = api.Object_PART, upload, 1
+		whole := &objects.Put{Object: &api.Object{Key: []byte("k"), Etag: "v", Upload: upload}}
+		whole.Joined = append(whole.Joined, s.mustPut(s.east, part))
+		s.mustPut(s.from(0, &sender{sent: time.Now(), hungUp: true}), whole)
+		s.requireShows("k", "v")
+	})
+}
+
+func TestKnownBug_TS4_AKeyNamesOnlyItsOwnObject(t *testing.T) {
+	var kept bool
+	withStoreAt(t, vault.ProofLevel, func(t *testing.T, s *store) {
+		own := s.mustPut(s.east, text("d/e", "one"))
+		s.mustPut(s.east, text("d//e", "another"))
+		chosen, err := s.Client("").Newest(t.Context(), client.NewestOptions{Source: source, Job: "d/e"})
+		kept = err != nil || chosen.ID == client.BackupID(own.Backup.Id)
+	})
+	knowntest.Expect(t, kept, "--job KEY never takes the object of another key")
 }
