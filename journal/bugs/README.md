@@ -4,6 +4,128 @@ One file for each bug: how it showed, the cause, the fix, the test and the cost.
 
 A state that says "known limit" is in [the promises](../../docs/promises.md#known-limits), and what is still open is in [the known issues](../../docs/known-issues.md).
 
+## Found in 0.8.0, and in its fixes
+
+| ID | Bug | State |
+| --- | --- | --- |
+| KE1 | [A rolling start on wrong disks destroyed keys](KE1-rolling-start-destroys-keys.md) | Fixed |
+| KE2 | [A slow host beside wrong disks destroyed keys](KE2-hedged-repair-destroys-keys.md) | Fixed |
+| KE3 | [A second cluster took a shared cell and swept it](KE3-rival-cluster-sweeps-the-shared-cell.md) | Fixed |
+| KE4 | [The tiebreaker accepted a mounted bucket](KE4-tiebreaker-on-a-mounted-bucket.md) | Fixed |
+| KE5 | [`check` and `gc --wait` passed over a node in silence](KE5-check-and-gc-skip-a-node.md) | Fixed |
+| KE6 | [A key that was filed after its holder had died was never repaired](KE6-key-filed-after-its-holder-died.md) | Fixed |
+| KE7 | [`status` exited 0 with an unhealthy answer, and promised redactions on full disks](KE7-status-contradicts-itself.md) | Fixed |
+| KE8 | [The log's seats, and moved shards, went to the wrong disks](KE8-seats-and-shards-on-wrong-disks.md) | Fixed |
+| KE9 | [Repair put three shards in one rack](KE9-repair-ignores-racks.md) | Fixed |
+| KE10 | [One backup that was lost earlier made every replacement need `--accept-loss`](KE10-an-old-loss-forced-accept-loss.md) | Fixed |
+| EX1 | [A weekly or edited job expired the only copies of a lost disk](EX1-another-line-hid-a-lost-disk.md) | Fixed |
+| EX2 | [The last whole backup before a shrunk one lost its 30 days](EX2-protection-ended-with-another-backup.md) | Fixed |
+| EX3 | [Two named jobs of one path expired each other](EX3-two-jobs-of-one-path.md) | Fixed |
+| EX4 | [A dated backup was never compared, and counted as whole](EX4-dated-backups-counted-as-whole.md) | Fixed |
+| EX5 | [A copy that a redaction had emptied expired the real dumps](EX5-emptied-copy-counted-as-whole.md) | Fixed |
+| EX6 | [A parked backup was filed after a newer one, which then expired](EX6-parked-backup-passed-a-newer-one.md) | Fixed |
+| EX7 | [A job's script saved a dump that had failed in a pipeline](EX7-failed-dump-in-a-pipeline-was-saved.md) | Fixed |
+| EX8 | [An edited script's dumps expired another database's](EX8-edited-script-expired-another-databases-dumps.md) | Fixed |
+| EX9 | [Ransomware that deleted the originals a backup later was called normal](EX9-two-step-ransomware-was-called-normal.md) | Fixed |
+| EX10 | [The manual's `--allow-empty` did not free a central job](EX10-allow-empty-freed-no-central-job.md) | Fixed |
+| CH1 | [An absolute exclude matched nothing under some tops](CH1-absolute-exclude-matched-nothing.md) | Fixed |
+| CH2 | [`--job` let a rollback take another folder's backup](CH2-job-flag-skipped-the-rollbacks-guard.md) | Fixed |
+| CH3 | [A case closed over a short name, and over the same number in a folder beside](CH3-case-closed-over-another-name.md) | Fixed |
+| CH4 | [A choice narrowed by job or name, and then went by the line alone](CH4-choice-went-by-the-line-alone.md) | Fixed |
+| CH5 | [The only full backup was no rival of the quick ones around it](CH5-only-full-backup-was-no-rival.md) | Fixed |
+| CH6 | [`--without-cases` exited 0 and gave the patient's files](CH6-without-cases-gave-the-files.md) | Fixed |
+| CH7 | [A repeat forgot what the first run chose, or believed a drill](CH7-repeat-forgot-its-choice.md) | Fixed |
+| CH8 | [Exit 4 was given for what exists](CH8-exit-4-for-what-exists.md) | Fixed |
+| CH9 | [The report judged a job by backups that did not save it](CH9-report-judged-a-job-by-other-backups.md) | Fixed in part |
+| CH10 | [The dashboard misled after an outage, and in four lists](CH10-dashboard-misled.md) | Fixed |
+| CH11 | [A redaction gave a false reason, a plan refused a limited credential, and a mount outlasts a revocation](CH11-redaction-plan-and-mount.md) | Fixed in part |
+| AR1 | [An import erased the cluster's own object](AR1-an-import-erased-the-clusters-own-object.md) | Fixed |
+| AR2 | [An import brought an erased backup back as its redacted copy](AR2-an-import-brought-back-an-erased-backup.md) | Fixed in part |
+| AR3 | [The next archive overwrote a finished one](AR3-the-next-archive-overwrote-a-finished-one.md) | Fixed |
+| AR4 | [A node on an old image carried a change past a rotation](AR4-old-image-carries-a-change-past-a-rotation.md) | Fixed in part |
+| AR5 | [The import of a held source became a credential, and the next rotation ended all others](AR5-an-import-became-a-credential.md) | Fixed |
+| AR6 | [`archive verify` read the page cache](AR6-verify-read-the-page-cache.md) | Fixed |
+| AR7 | [An import passed over a damaged backup](AR7-an-import-passed-over-a-damaged-backup.md) | Fixed in part |
+| AR8 | [An import reordered backups, and split an edited job](AR8-an-import-reordered-backups.md) | Fixed |
+| AR9 | [The recipes for restic and Borg lost rights and files, and mixed machines](AR9-the-import-recipes-lost-rights-and-files.md) | Fixed |
+| AR10 | [An archive's hold made a retained case overdue, and fed the next archive](AR10-archives-holds-did-too-much.md) | Fixed in part |
+| AR11 | [A replaced secret signed a receipt for a backup that restores](AR11-replaced-secret-signs-a-receipt.md) | Fixed in part |
+| AR12 | [A rotation installed a copied secret, and kept what a second `admin` had issued](AR12-rotation-kept-a-thiefs-access.md) | Fixed in part |
+| AR13 | [With the new secrets file lost, nothing that was lost could be replaced](AR13-lost-file-and-lost-site.md) | Fixed |
+| AR14 | [One lost file of an archive cost a whole backup, and a key with a space was "no key"](AR14-one-lost-file-cost-a-whole-backup.md) | Fixed |
+| AR15 | [An import said that nothing had changed, and lost its warnings and audit entries](AR15-an-import-said-that-nothing-had-changed.md) | Fixed |
+| AR16 | [Two of the roles that the manual names could not finish a writing or an import](AR16-real-roles-could-not-finish-an-archive.md) | Fixed |
+| MA1 | [An abandoned S3 write erased a newer object](MA1-abandoned-write-erased-a-newer-object.md) | Fixed |
+| MA2 | [The MariaDB recipe did not restore what it had saved](MA2-mariadb-recipe-altered-data.md) | Fixed |
+| MA3 | [Ordinary spellings of a Windows path meant something else, or nothing](MA3-windows-paths-had-several-spellings.md) | Fixed |
+| MA4 | [A refused DeleteBucket stopped all writes to its bucket](MA4-refused-bucket-delete-stopped-writes.md) | Fixed |
+| MA5 | [A lost key stops a locked bucket's listings, and aborted parts stay charged under a hold](MA5-lost-key-and-aborted-parts.md) | Open |
+| MA6 | [A machine's backups stopped in silence](MA6-backups-stopped-in-silence.md) | Fixed |
+| MA7 | [On Windows, others could read keys, and a backup made other programs' writes fail](MA7-windows-keys-and-writers.md) | Fixed |
+| MA8 | [The packaged agent had no home](MA8-packaged-agent-had-no-home.md) | Fixed |
+| MA9 | [A Windows restore syncs no names, its agent keeps its time zone, and no alert named two clusters](MA9-windows-names-zone-and-alert.md) | Fixed in part |
+| LI1 | [A full link between the sites carries its packs in vain](LI1-full-site-link-carries-packs-in-vain.md) | Open |
+| LI2 | [A crowd of backups behind one full uplink saves almost nothing](LI2-crowd-on-a-full-uplink-saves-nothing.md) | Open |
+| LI3 | [Machines that restore at once through one full link exit 5](LI3-restores-fail-on-a-full-link.md) | Open |
+| LI4 | [Five minutes' patience goes to the wrong callers](LI4-five-minutes-for-the-wrong-callers.md) | Open |
+| LI5 | [Restores fail behind a limited or stalling proxy, and backups at a captive portal](LI5-proxies-and-portals.md) | Open |
+| LI6 | [With three of twelve nodes down, unchanged data is stored again](LI6-three-nodes-down-store-data-twice.md) | Open |
+| LI7 | [A start after a merge could read the whole index](LI7-start-after-a-merge-read-the-index.md) | Fixed |
+| LI8 | [The return of the second site stops the restores that the first was serving](LI8-return-of-a-site-stops-restores.md) | Open |
+| LI9 | [A crowd of restores on very slow disks starves the cell's log](LI9-restores-fail-on-busy-disks.md) | Open |
+| LI10 | [Recovery from a power cut is slow, and `status` overstates trouble](LI10-slow-recovery-and-false-alarms.md) | Open |
+| NC1 | [A restore that excluded the list of accounts gave files to other people](NC1-owners-went-by-number-without-their-accounts.md) | Fixed |
+| NC2 | [A rollback ignored an exclude that named its destination](NC2-rollback-ignored-an-exclude-by-its-destination.md) | Fixed |
+| NC3 | [A writable overlay over a new image was saved with the old one's bytes](NC3-writable-overlay-kept-old-bytes.md) | Fixed |
+| NC4 | [A machine's own rollback with `--without-cases` deleted a case's files](NC4-rollback-deleted-a-cases-files.md) | Fixed |
+| NC5 | [A large JSON document with a credential in it was left out](NC5-large-json-with-a-credential-was-left-out.md) | Fixed |
+| NC6 | [An S3 key with a colon passed for a path on a drive](NC6-s3-key-passed-for-a-drive.md) | Fixed |
+| NC7 | [`cat --by-name` said that a live S3 object did not exist](NC7-cat-by-name-denied-an-object.md) | Fixed |
+| NC8 | [A rollback kept the flags that had been set since the backup](NC8-rollback-kept-later-flags.md) | Fixed |
+| NC9 | [A backup's second attempt expected a mount whose loss had been accepted](NC9-second-attempt-expected-a-retired-mount.md) | Fixed |
+| NO1 | [Two histories each changed the secret, and the merge dropped one](NO1-two-histories-two-secrets.md) | Fixed in part |
+| NO2 | [A merge of two histories shut out the nodes that held the backups](NO2-merge-dropped-live-nodes.md) | Fixed in part |
+| NO3 | [Status was healthy before two histories had met](NO3-healthy-before-histories-met.md) | Fixed |
+| NO4 | [A commit rests on rot that no read has met](NO4-commit-rests-on-rot.md) | Open |
+| NO5 | [Replaced nodes could not lend after a rotation](NO5-lend-after-a-rotation.md) | Fixed |
+| NO6 | [Cells that were lost crosswise could be replaced only with a waiver](NO6-crosswise-loss-needed-a-waiver.md) | Fixed |
+| NR1 | [Old disks with a one-site hold crashed every leader of their cell](NR1-lone-hold-on-old-disks-crashed-leaders.md) | Fixed |
+| NR2 | [An import that its repeat overtook exited 8 after adding backups](NR2-overtaken-import-exited-8.md) | Fixed |
+| NR3 | [A backup that is being parked exits 8 after its site goes back to older disks](NR3-parking-backup-denied-after-old-disks.md) | Open |
+| LC1 | [One shrunk job stopped the thinning of its whole source](LC1-shrunk-job-stopped-the-thinning.md) | Fixed |
+| LC1a | [A job is marked as shrunk from another job of its path](LC1a-job-marked-as-shrunk-from-another.md) | Open |
+| LC2 | [Cut-off dumps expired the only whole one, if that was dated or imported](LC2-cut-dumps-expired-a-whole-dated-one.md) | Fixed |
+| TK1 | [One late node voided a legal hold, and a whole cell](TK1-late-node-voided-a-hold-and-a-cell.md) | Fixed |
+| TK2 | [A first start of the new release on empty folders destroyed keys](TK2-upgrade-onto-empty-folders.md) | Fixed |
+| TK3 | [A half-upgraded cluster called a rotation complete too soon](TK3-half-upgraded-rotation-leaves-old-keys.md) | Fixed |
+| TK4 | [One lost key stopped every rotation](TK4-lost-key-stops-every-rotation.md) | Fixed |
+| TK6 | [Removed nodes took the keys of erased backups with them](TK6-removed-nodes-keep-erased-keys.md) | Fixed |
+| TP1 | [The agent's pipefail made a working script skip a database](TP1-pipefail-made-a-script-skip-a-database.md) | Fixed |
+| TP2 | [A full backup by hand expired for one that excludes more](TP2-full-backup-by-hand-joined-a-job-that-excludes.md) | Fixed |
+| TP3 | [One job's `--allow-empty` accepted the loss for another](TP3-one-jobs-allow-empty-freed-another.md) | Fixed in part |
+| TP4 | [Each edit of a job brought back a disk that was retired](TP4-edited-job-expected-a-retired-disk.md) | Fixed |
+| TP5 | [The MariaDB recipe could not restore a table that uses a sequence](TP5-mariadb-recipe-could-not-restore-a-sequence.md) | Fixed in part |
+| TP6 | [The agent closed a command's standard error, and saved the fragment](TP6-agent-closed-a-filters-log.md) | Fixed |
+| TP7 | [A folder of rotated exports got one more long lock each week](TP7-rotated-exports-were-locked-weekly.md) | Fixed |
+| TP8 | [A smaller job's cut-off dump expired its last whole one](TP8-smaller-jobs-cut-dump-expired-its-whole-one.md) | Fixed |
+| TP9 | [A pipeline in a sourced file, or after `eval`, hid a failed dump](TP9-sourced-pipeline-saved-a-failed-dump.md) | Fixed |
+| TP10 | [A half-upgraded erasure cost the last whole backup its 30 days](TP10-home-of-0-8-asked-for-no-mark.md) | Fixed |
+| TP11 | [An edit of a job hid ransomware that worked in two steps](TP11-edit-hid-two-step-ransomware.md) | Fixed |
+| TR1 | [A case closed over a folder with the same number](TR1-case-closed-over-the-same-number.md) | Fixed |
+| TR2 | [A rollback missed an exclude in its destination](TR2-rollback-missed-an-exclude.md) | Fixed in part |
+| TR3 | [A failed `--only` pinned later recoveries to an old backup](TR3-failed-part-pinned-later-recoveries.md) | Fixed |
+| TR4 | [A year in patients' numbers made everyone a lookalike](TR4-year-made-everyone-a-lookalike.md) | Fixed |
+| TR5 | [A restore with the backup's own exclude gave nothing](TR5-exclude-above-the-top-gave-nothing.md) | Fixed |
+| TR6 | [A repeated rollback kept a case's files](TR6-repeated-rollback-kept-a-cases-files.md) | Fixed |
+| TR7 | [A stopped restore overruled a later request](TR7-stopped-restore-overruled-a-request.md) | Fixed |
+| TR8 | [Many cases stopped a restore without them](TR8-many-cases-stopped-a-restore.md) | Fixed |
+| TS1 | [Stale S3 writes passed for each other's repeats, and erased newer objects](TS1-stale-writes-vouched-for-each-other.md) | Fixed |
+| TS2 | [A second cluster's archive erased the object that a first one had brought](TS2-second-import-erased-the-firsts-object.md) | Fixed in part |
+| TS3 | [A client with a slow clock cannot at once replace what another has just put](TS3-slow-clock-is-refused.md) | Open |
+| TS4 | [`--job KEY` can take the object of another S3 key](TS4-job-flag-takes-another-s3-key.md) | Open |
+| TS5 | [An archive with new S3 objects stalled an import into a cluster of 0.8.0](TS5-new-objects-stalled-an-import-into-0.8.0.md) | Fixed |
+| TS6 | [A hold or a lock on a damaged backup missed its only whole copy](TS6-hold-missed-a-damaged-backups-copy.md) | Fixed |
+
 ## Found in 0.7.0
 
 | ID | Bug | State |
@@ -360,8 +482,8 @@ A state that says "known limit" is in [the promises](../../docs/promises.md#know
 | F403 | [A mended job was not tried at once](F403-mended-job-not-tried-at-once.md) | Fixed |
 | F404 | [An archive's hold outlasts its retirement](F404-hold-outlasts-a-retirement.md) | Fixed |
 | F410 | [A shard that was wiped is reported damaged after a power cut](F410-wiped-shard-reported-damaged.md) | Fixed |
-| F411 | [A job that runs just after another has no last normal backup](F411-no-last-normal-backup.md) | Open |
-| F412 | [A central job that is also run by hand counts as two](F412-one-name-two-jobs.md) | Open |
+| F411 | [A job that runs just after another has no last normal backup](F411-no-last-normal-backup.md) | Fixed for policies with periods |
+| F412 | [A central job that is also run by hand counts as two](F412-one-name-two-jobs.md) | Fixed |
 | F413 | [A restore waits for other programs' writes](F413-restore-waits-for-other-writes.md) | Open |
 | F414 | [Backups of one Windows path do not expire before `upgrade finish`](F414-one-windows-path-does-not-expire.md) | Open |
 | F415 | [Cell 0 took minutes to start, and `status` said that it had no leader](F415-slow-start-of-cell-0.md) | Fixed |
