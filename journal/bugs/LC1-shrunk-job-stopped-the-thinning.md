@@ -13,3 +13,5 @@ Fixed in 0.9.0. Released in 0.8.0.
 **Cost.** None is known. The job's own last full-sized backup, and the others' last before the loss, stay as they did.
 
 **Tests.** `TestLC1_…` in `formats/policy` and `node/tests/lastcopy`.
+
+**A later tester** found that this fix let a job's last whole dump expire when that job shrank a second time, since both dumps had the mark. A shrunk backup now keeps its 30 days if its job's next one is under half its size.

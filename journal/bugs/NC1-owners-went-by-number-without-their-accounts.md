@@ -11,3 +11,5 @@ Fixed in 0.9.0.
 **Fix.** It asks both.
 
 **Test.** `TestNC1_OwnersGoByNameIfTheListOfAccountsIsExcluded`.
+
+**A later tester** found that this fix gave files to the wrong group if `etc/group` came back without `etc/passwd`. A restore now judges groups by their own list (`TestNC1_GroupsGoByTheirOwnList`). `--tar` still goes by `etc/passwd` for both.

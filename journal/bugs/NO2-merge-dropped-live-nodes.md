@@ -13,3 +13,5 @@ Fixed. The case in which the live history has not changed its map needs level 5.
 **Tests.** `TestNO2_NoMergeDropsTheNodesThatAHistoryRunsOn` has four such pairs of histories. Two more tests show that a harmless merge still happens, and that `--merge-histories` forces one.
 
 **Cost.** After a refusal, no backups until an operator acts. Each start of both sites at once adds one version to the map.
+
+One run of the whole suite failed in this test, because the other history's cell answered as working, and the refusal named only that. It now gives both reasons.

@@ -13,3 +13,5 @@ Fixed before any release had it. EX7's fix had caused it.
 **Test.** `TestTP1_PipefailNeverChangesAScriptsCourseUnasked`.
 
 **Cost.** A harmless `dump | gzip || exit 1` is refused too, until its author adds the line.
+
+**A later tester** found two holes in this fix. With `set -e`, a failed pipeline ends a subshell and leaves the script to go on, so a pipeline in a subshell, a substitution or a background job of such a script now counts as tested. And the word `pipefail` in an inner shell's command turned the option off; it is now added whenever no pipeline is tested.

@@ -7,6 +7,8 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"os"
+	"os/user"
 	"strings"
 	"testing"
 	"time"
@@ -142,5 +144,20 @@ func TestNC1_OwnersGoByNameIfTheListOfAccountsIsExcluded(t *testing.T) {
 		var out bytes.Buffer
 		require.NoError(t, g.client("").WriteTar(t.Context(), &out, id, client.ReadOptions{Exclude: []string{exclude}}, nil))
 		require.Equal(t, owner, headersOf(t, &out)["./notes"].Uname, exclude)
+	}
+}
+
+func TestNC1_GroupsGoByTheirOwnList(t *testing.T) {
+	root, err := user.LookupGroupId("0")
+	require.NoError(t, err)
+	g := newGateways(t)
+	notes := g.file("notes", nil)
+	notes.UID, notes.Group, notes.GID = 0, root.Name, 54321
+	id := g.save(folder("etc", 0o755), g.file("etc/group", nil), g.file("etc/passwd", nil), notes)
+	for exclude, renumbered := range map[string]string{"./etc/passwd": "", "./etc/group": "notes"} {
+		options := client.RestoreOptions{ReadOptions: client.ReadOptions{Exclude: []string{exclude}}}
+		result, err := g.client("").Restore(t.Context(), id, t.TempDir(), options)
+		require.True(t, err == nil || os.Geteuid() != 0, err)
+		require.Equal(t, renumbered, result.Renumbered.Path, exclude)
 	}
 }

@@ -37,8 +37,8 @@ type local struct {
 type owners struct {
 	numeric bool
 	// ownAccounts reports whether the backup's list of accounts comes back with it, as a whole system's does.
-	ownAccounts func() bool
-	known       sync.Map // of account to local
+	ownAccounts, ownGroups func() bool
+	known                  sync.Map // of account to local
 	// named returns the names that the backup's record, or else the restored entries, give to numbers. An ACL has only numbers.
 	named func() map[account]string
 	// lostName stands for any other number's name, if the record had no room for all and is of another system.
@@ -54,11 +54,14 @@ func newOwners(s *snapshot.Snapshot, selection snapshot.Selection, numeric bool)
 	if s.Manifest.GetCoverage().LacksAccounts() && !source.MadeHere(s.Manifest) {
 		o.lostName = "(its name had no room in the backup: if the numbers are the same here, use --numeric-owner)"
 	}
-	o.ownAccounts = sync.OnceValue(func() bool {
-		has, err := s.HasAccounts(selection)
-		o.fail(err)
-		return has
-	})
+	asking := func(ask func(snapshot.Selection) (bool, error)) func() bool {
+		return sync.OnceValue(func() bool {
+			has, err := ask(selection)
+			o.fail(err)
+			return has
+		})
+	}
+	o.ownAccounts, o.ownGroups = asking(s.HasAccounts), asking(s.HasGroups)
 	o.named = sync.OnceValue(func() map[account]string {
 		names := map[account]string{}
 		for _, a := range s.Manifest.GetCoverage().GetAclAccounts() {
@@ -108,7 +111,7 @@ func (o *owners) find(a account) local {
 	if !ok {
 		a.name = strings.Clone(a.name)
 		here := a.lookUp()
-		if here.remark != nil && o.ownAccounts() {
+		if here.remark != nil && (a.group && o.ownGroups() || !a.group && o.ownAccounts()) {
 			here = local{id: a.id}
 		}
 		found, _ = o.known.LoadOrStore(a, here)

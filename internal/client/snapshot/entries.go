@@ -103,17 +103,31 @@ func withoutACLCopies(e *tree.Entry) *tree.Entry {
 // HasAccounts reports whether a selection has the backup's list of accounts, as that of a whole system does.
 // One that is lost for good does not come back. Any other failure to find it is an error.
 func (s *Snapshot) HasAccounts(selection Selection) (bool, error) {
+	_, comesBack, err := s.findList(selection, "/etc/passwd")
+	return comesBack, err
+}
+
+// HasGroups is HasAccounts for the list of groups, which a restore may leave out or bring back by itself.
+func (s *Snapshot) HasGroups(selection Selection) (bool, error) {
+	saved, comesBack, err := s.findList(selection, "/etc/group")
+	if saved || err != nil {
+		return comesBack, err
+	}
+	return s.HasAccounts(selection)
+}
+
+func (s *Snapshot) findList(selection Selection, path string) (saved, comesBack bool, _ error) {
 	reader := s.reader()
-	accounts, err := s.locate(reader, "/etc/passwd")
+	accounts, err := s.locate(reader, path)
 	if err == nil && (!selection.Contains(accounts) || s.Omitted.Has(accounts, false)) {
-		return false, nil
+		return true, false, nil
 	} else if err == nil {
 		_, err = reader.Lookup(accounts)
 	}
 	if kind := vault.KindOf(fetch.Verdict(err)); err != nil && kind != vault.NotFound && kind != vault.Damaged {
-		return false, fmt.Errorf("look for the backup's list of accounts: %w", fetch.Verdict(err))
+		return false, false, fmt.Errorf("look for the backup's list of accounts: %w", fetch.Verdict(err))
 	}
-	return err == nil, nil
+	return err == nil, err == nil, nil
 }
 
 // Contains reports whether a path is selected.

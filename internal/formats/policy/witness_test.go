@@ -157,3 +157,17 @@ func TestLC2_OwnBackupsAreWeighedAgainstAForeignOneThatCameLater(t *testing.T) {
 		require.Equal(t, []int{0, 1}, kept(t, backups, rules("UTC")))
 	}
 }
+
+func TestLC1_ASecondShrinkingSparesTheBackupBeforeIt(t *testing.T) {
+	sizes := []uint64{1000, 400, 400, 400, 10}
+	backups := chained(2*len(sizes), func(i int, b *Backup) {
+		if b.Bytes = 1000; i%2 == 1 {
+			b.Job = "wiki"
+		} else {
+			b.Bytes, b.Shrunk = sizes[i/2], i > 0
+		}
+	})
+	fates := fatesOf(t, backups, rules("UTC"))
+	require.Less(t, fates[4].Age, day)
+	require.GreaterOrEqual(t, fates[6].Age, ShrinkWindow)
+}

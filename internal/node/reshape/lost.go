@@ -48,8 +48,9 @@ func (s *Service) checkLost(ctx context.Context, m *site.Map, request *api.Resha
 			}
 			works, err := s.Rebuild.Works(ctx, here.Other(), cell)
 			if refusals[i] = err; works {
-				refusals[i] = vault.Errorf(vault.Failed, "cell %d at %s is working, and replacing it would leave one copy: use node replace, or stop it first",
+				working := fmt.Sprintf("cell %d at %s is working, and replacing it would leave one copy: use node replace, or stop it first",
 					cell, m.Sites[here.Other()].Name)
+				refusals[i] = vault.Errorf(vault.Failed, "%s", joinFindings(working, lacks[i])) // it may work for another history
 			}
 		})
 	}

@@ -87,7 +87,7 @@ func (p *program) commandLine(ctx context.Context) ([]string, error) {
 	case exec.CommandContext(ctx, strict[0], slices.Concat(strict[1:], []string{"-c", ":"})...).Run() != nil:
 		return nil, fmt.Errorf(`%s, and the shell has no pipefail, so it would hide a failed dump: `+
 			`make "#!/bin/bash" the first line of %s, and "set -o pipefail" the second`, found.first, p.path)
-	case namesPipefail.Match(p.script):
+	case found.tested != "" && namesPipefail.Match(p.script):
 		return []string{p.path}, nil
 	case found.tested != "":
 		return nil, fmt.Errorf(`%s, so a failed dump could be hidden: add "set -o pipefail" to %s, and check that it still does the same`,

@@ -89,6 +89,8 @@ func TestTP1_PipefailNeverChangesAScriptsCourseUnasked(t *testing.T) {
 	for _, script := range []string{
 		"if yes | grep -q y; then echo whole; fi",
 		"yes | grep -q y && echo whole",
+		"(set -e; yes | head -1; echo whole); true",
+		"set -eu; x=$(yes | head -1); echo whole",
 		"! yes | grep -q y\n",
 		"until yes | grep -q y; do exit; done; echo whole",
 		"has() { yes | grep -q y; }\nif has; then echo whole; fi",
@@ -101,6 +103,8 @@ func TestTP1_PipefailNeverChangesAScriptsCourseUnasked(t *testing.T) {
 	out, err := startScript(t, "#!/bin/bash\nif yes | grep -q y; then set -o pipefail; echo whole | cat; fi")
 	require.NoError(t, err)
 	require.Equal(t, "whole\n", out)
+	_, err = startScript(t, "#!/bin/bash\nbash -c 'set -o pipefail; exit 2' | cat")
+	require.Error(t, err, "only the inner shell has set the option")
 }
 
 func TestTP9_APipelineInSourcedTextHidesNoFailure(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 
 	"mvdan.cc/sh/v3/syntax"
@@ -22,8 +23,9 @@ type pipelines struct {
 	// whenever grep ends before list does, and a part of the dump would be left out in silence.
 	tested string
 
-	readsStatus bool // the script uses $?
-	sourced     int
+	readsStatus  bool // the script uses $?
+	exitsOnError bool
+	sourced      int
 }
 
 func pipelinesIn(path string, script []byte) *pipelines {
@@ -49,8 +51,12 @@ func (p *pipelines) search(path string, script []byte, tested bool) {
 		p.noteUnknown("%s cannot be searched for pipelines (%v)", path, err)
 		return
 	}
+	p.exitsOnError = p.exitsOnError || errexit.Match(script)
 	p.walk(path, file, tested)
 }
+
+// errexit matches a script in which a failure may end a subshell, and leave the rest to go on.
+var errexit = regexp.MustCompile(`(\A#!.*|\bset\b.*) -[a-zA-Z]*e|\berrexit\b|\bERR\b`)
 
 // walk searches a part of a script. tested says that its status may steer the script.
 func (p *pipelines) walk(path string, top syntax.Node, tested bool) {
@@ -66,7 +72,7 @@ func (p *pipelines) walk(path string, top syntax.Node, tested bool) {
 			p.follow(path, n, tested)
 		}
 		if !tested { // each is met again below, which notes nothing new
-			for _, part := range testedBy(node) {
+			for _, part := range p.testedBy(node) {
 				p.walk(path, part, true)
 			}
 		}
@@ -75,7 +81,10 @@ func (p *pipelines) walk(path string, top syntax.Node, tested bool) {
 }
 
 // testedBy returns the parts of a node whose status decides what runs next. A function may be called anywhere.
-func testedBy(node syntax.Node) []*syntax.Stmt {
+func (p *pipelines) testedBy(node syntax.Node) []*syntax.Stmt {
+	if inner := subshellIn(node); inner != nil && p.exitsOnError {
+		return inner
+	}
 	switch n := node.(type) {
 	case *syntax.IfClause:
 		return n.Cond
@@ -89,6 +98,23 @@ func testedBy(node syntax.Node) []*syntax.Stmt {
 		}
 	case *syntax.Stmt:
 		if n.Negated {
+			return []*syntax.Stmt{n}
+		}
+	}
+	return nil
+}
+
+// subshellIn returns what a node runs in a process of its own.
+func subshellIn(node syntax.Node) []*syntax.Stmt {
+	switch n := node.(type) {
+	case *syntax.Subshell:
+		return n.Stmts
+	case *syntax.CmdSubst:
+		return n.Stmts
+	case *syntax.ProcSubst:
+		return n.Stmts
+	case *syntax.Stmt:
+		if n.Background {
 			return []*syntax.Stmt{n}
 		}
 	}
