@@ -15,3 +15,5 @@ Fixed in 0.9.0 where the first archive is retired. Open where it is not.
 **Tests.** `TestTS2_AnImportOverwritesNoObjectWhoseArchiveIsRetired` and `TestKnownBug_TS2_AnImportOverwritesNoOtherClustersObject`.
 
 **Cost.** Import a series of archives before you retire the earlier ones, or each changed object is refused.
+
+A later tester showed a wider case on real processes: any archive's hold counts, so the cluster's own monthly archive turns this fix off. Only the hold of the archive that brought the object should count.

@@ -58,6 +58,10 @@ func TestR14_AGroupThatIsLostWithALogLosesItsShardsIfTheTwinHeardOfIt(t *testing
 				}
 				s.BootAndSettle(east)
 				s.Healthy()
+				// Until then the earlier backup keeps the shards that its repair has replaced, which would count as strays.
+				status, err := s.Client("").Status(t.Context())
+				require.NoError(t, err)
+				require.NoError(t, s.Client("").AcceptDisks(t.Context(), status.NodesInDoubt()...))
 				time.Sleep(time.Minute)
 				strays := keyShardsOn(s, east) - vault.KeyShards
 				require.Equal(t, heard, strays == 0, "%d shards of no backup", strays)
