@@ -100,6 +100,7 @@ A state that says "known limit" is in [the promises](../../docs/promises.md#know
 | TK3 | [A half-upgraded cluster called a rotation complete too soon](TK3-half-upgraded-rotation-leaves-old-keys.md) | Fixed |
 | TK4 | [One lost key stopped every rotation](TK4-lost-key-stops-every-rotation.md) | Fixed |
 | TK6 | [Removed nodes took the keys of erased backups with them](TK6-removed-nodes-keep-erased-keys.md) | Fixed |
+| TK7 | [A refused late node closes both sites at their next restart](TK7-refused-late-node-closes-the-cluster.md) | Open |
 | TP1 | [The agent's pipefail made a working script skip a database](TP1-pipefail-made-a-script-skip-a-database.md) | Fixed |
 | TP2 | [A full backup by hand expired for one that excludes more](TP2-full-backup-by-hand-joined-a-job-that-excludes.md) | Fixed |
 | TP3 | [One job's `--allow-empty` accepted the loss for another](TP3-one-jobs-allow-empty-freed-another.md) | Fixed in part |
