@@ -7,7 +7,7 @@ import shutil
 import time
 from typing import Any
 
-from checker.faults import standing_alone
+from checker.faults import disks, standing_alone
 from checker.faults.fault import Fault, Stage
 from checker.rig import files
 from checker.rig.record import SITES, Event, now, other
@@ -94,6 +94,7 @@ def restore_alone(run: Run, site: str, ids: list[str]) -> None:
 
 def take(run: Run) -> None:
     run.heal("the end")
+    disks.accept(run)
     run.tidy_up()
     shutil.rmtree(Stage(run).image_dir, ignore_errors=True)
     time.sleep(max(SHORT_LOCKS, run.kept_until + 3 - now()))

@@ -53,3 +53,8 @@ I trusted every node that remembered no stamp, as a new one. An upgraded node re
 - A node of 0.8.0 still destroys its shard at the switch. Below level 3 the log carries no earlier wraps.
 - An image of a whole machine brings its own state folder, and so is in doubt only if it lacks shards.
 - A kept secret can have four shards on discarded disks, which no erasure reaches. `status` names the nodes in doubt, and the runbook asks for `accept-disk` before the next swap.
+
+## The recorded check
+
+One run of the outage check failed with `keys-left-on-disk`: a site had gone back to old disks twice, six of its nodes were in doubt, and live backups had 24 replaced shards. That is what the rule demands, and the judge wants exactly six shards for each backup.
+The check now accepts the disks once the faults have ended, as the runbook asks. The judge is unchanged, so it also demands that those shards then go. Nobody else has checked that change yet.

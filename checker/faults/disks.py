@@ -8,6 +8,7 @@ import subprocess
 from checker.faults.fault import Fault
 from checker.rig.cluster import Node
 from checker.rig.threads import for_each
+from checker.rig.run import Run
 
 
 def copy(source: str, target: str) -> None:
@@ -67,12 +68,12 @@ def put_forward(node: Node) -> None:
         os.rename(node.data_dir + ".aside", node.data_dir)
 
 
-def accept(f: Fault) -> None:
-    """Says that the disks which earlier faults took away are gone for good. A rotation waits for that."""
-    status = f.run.ask("status", "status")["out"] or {"sites": []}
+def accept(run: Run) -> None:
+    """Says that the disks which earlier faults took away are gone for good. Replaced key shards stay until then."""
+    status = run.ask("status", "status")["out"] or {"sites": []}
     nodes = [name for site in status["sites"] for name in site.get("nodes_in_doubt", [])]
     if nodes:
-        f.run.persist(lambda: f.run.call("reshape", "node", "accept-disk", *nodes))
+        run.persist(lambda: run.call("reshape", "node", "accept-disk", *nodes))
 
 
 def rot(rng: random.Random, node: Node) -> None:

@@ -12,7 +12,7 @@ def rotate_secret(f: Fault) -> None:
     copy, thief = f"{run.work}/copied-secrets.json", f"thief-{f.rng.getrandbits(40):x}"
     if not run.rotated:
         shutil.copy(secrets, copy)
-    disks.accept(f)
+    disks.accept(run)
     rotation = run.persist(lambda: run.call("rotate", "secret", "rotate", "--secrets", secrets, "--no-wait"))
     if not run.demand(rotation["rc"] == 0, "rotation-failed", rotation):
         return
