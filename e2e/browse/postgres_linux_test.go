@@ -37,7 +37,9 @@ func requireMountedPostgreSQLAnswers(t *testing.T, initFlags string) {
 	places := []string{"/var/tmp", dir, "/mnt/backups", mount(t, c.User).path, "/usr/lib/postgresql/15/bin", bin}
 	output, err := c.TryShell(e2e.Recipe(t, "mount.md", "pg_ctl start", places...))
 	_, _ = t.Output().Write([]byte(output))
-	c.Shell("look=$dir/look; cd $look; " + e2e.Recipe(t, "mount.md", "pg_ctl stop"))
+	// The shell keeps the data folder open, as the server does for a moment after pg_ctl has seen it stop.
+	c.Shell("look=$dir/look; cd $look; exec 3<data; " + e2e.Recipe(t, "mount.md", "pg_ctl stop"))
+	require.NoDirExists(t, dir+"/look")
 	require.NoError(t, err)
 	require.Contains(t, output, "44710")
 	require.Equal(t, liveWAL, c.Shell(walSums), "the second server wrote to the real one's WAL")
