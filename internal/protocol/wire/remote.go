@@ -68,9 +68,9 @@ func (r *Remote) AnswersApart() uint64 { return r.apart.Load() }
 // Call implements Caller.
 func (r *Remote) Call(ctx context.Context, method Spec, request, reply Message) error {
 	stack.Grow()
-	got, err := r.send(ctx, method.Name, request, borrows(reply))
+	got, err := r.send(ctx, method, request, borrows(reply))
 	if errors.Is(err, errStale) {
-		got, err = r.send(ctx, method.Name, request, borrows(reply))
+		got, err = r.send(ctx, method, request, borrows(reply))
 	}
 	if err != nil {
 		return err
@@ -86,15 +86,15 @@ func (r *Remote) Call(ctx context.Context, method Spec, request, reply Message) 
 	return nil
 }
 
-func (r *Remote) send(ctx context.Context, method string, request Message, borrows bool) (body, error) {
+func (r *Remote) send(ctx context.Context, method Spec, request Message, borrows bool) (body, error) {
 	if ctx.Err() != nil {
 		return body{}, gaveUp(vault.Unavailable, r.address, context.Cause(ctx))
 	}
-	f, err := lendingFrame(frameCall, 0, method, request)
+	f, err := lendingFrame(frameCall, 0, method.Name, request)
 	if err != nil {
 		return body{}, err
 	}
-	bulk := slices.Contains(r.pool.bulkMethods(), method)
+	bulk := method.Is(Bulk) || slices.Contains(r.pool.bulkMethods(), method.Name)
 	c, err := r.connection(f.size(), bulk)
 	if err != nil {
 		f.release()

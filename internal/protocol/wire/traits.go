@@ -62,4 +62,6 @@ const (
 	AnyCell
 	// Lengthy is a client's call of which a single step may rightly take hours.
 	Lengthy
+	// Bulk carries data, however little at a time, and so never shares a connection with the small calls.
+	Bulk
 )
