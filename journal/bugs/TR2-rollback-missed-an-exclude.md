@@ -6,12 +6,21 @@ Fixed in 0.9.0. Released in 0.8.0, and left by the fix of CH1.
 
 **How it showed.** With a doubled slash, a wildcard or a symlink in the destination's part of an exclude, a rollback destroyed the live files. It said "matched nothing" afterwards.
 
-**Cause.** The destination was cut off the pattern as text.
+A later tester showed the same for a symlink inside the destination, as in `/app/current/uploads`. In a rollback to a backup of `/`, a bind mount or a wildcard over a symlink did it too.
 
-**Fix.** The pattern is matched against the destination name by name, with and without symlinks (`source/readings.go`). A rollback refuses, before any change, one that can match under neither top.
+**Cause.** The destination was cut off the pattern as text. The first fix added one resolved spelling, and only where the text matched nothing.
 
-**Cost.** A list of excludes for a whole machine is refused in a rollback of one folder. Under a top of `/` every pattern may be the source's, so none is refused: one that names the destination through a bind mount, or a wildcard for a symlink, still misses there.
+**Fix.** One rule: a file is spared if the exclude names it on this machine by any route. The pattern is followed on the disk name by name, as a shell would (`source/trail.go`). Each spelling that this gives is matched against every path at which the mount table shows the destination or a part of it (`source/readings.go`). That holds for `./current/uploads` and for a path on the source too. A rollback refuses, before any change, a pattern that can match nowhere.
 
-**Tests.** `TestTR2_*` in `internal/client/restore`.
+A symlink on the way must outlast the rollback, or the same command would delete the files when it is repeated. So one that the backup lacks is spared, and one that the backup has otherwise refuses the rollback, with the real path to give.
 
-**Still open,** as a later tester showed on real processes: an exclude that passes through a symlink inside the destination, as in `/app/current/uploads`, spares nothing. `insideFolder` returns as soon as the pattern's text lies under the destination, and should also give the resolved path.
+| Other option | Why not |
+| --- | --- |
+| Refuse every exclude that passes through a symlink | `/lib/modules` and `/var/run/x` do on most machines. |
+| Compare each file's inode with those of the pattern's matches | It costs a call for each path, and cannot leave out what is not there yet. |
+| Keep a symlink that differs | `current` would stay on the bad release, with exit 0. |
+| Look for symlinks under `**` | `--exclude a/b` would read the whole machine to roll back one folder of `/`. |
+
+**Cost.** A list of excludes for a whole machine is refused in a rollback of one folder. An exclude that spells out a symlink's name also spares what that leads to. A pattern such as `current/uploads` follows a symlink only from the destination's top, and one that only the backup has is not followed.
+
+**Tests.** `TestTR2_*` in `internal/client/restore`. One row of `TestTR2_ARollbackPlacesAnAbsoluteExcludeOrRefusesIt` expected a wildcard over a symlink to be refused. It now expects the files to be spared and the rest rolled back.

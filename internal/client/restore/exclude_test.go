@@ -3,6 +3,7 @@
 package restore_test
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -11,6 +12,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -193,7 +195,7 @@ func TestTR2_ARollbackPlacesAnAbsoluteExcludeOrRefusesIt(t *testing.T) {
 		{"/mnt/disk1", "/www/up", false},
 		{"/mnt/disk1", "/www/u*", false},
 		{"/mnt/disk1", "/mnt/disk2/up", true},
-		{"/mnt/disk1", "/w*/up", true},
+		{"/mnt/disk1", "/w*/up", false},
 		{"/mnt/disk1", "/mnt/disk1", true},
 		{"/mnt/disk1", "/mnt/**", true},
 	} {
@@ -213,4 +215,82 @@ func TestTR2_ARollbackPlacesAnAbsoluteExcludeOrRefusesIt(t *testing.T) {
 		delete(got, "up")
 		require.Equal(t, want, got, c)
 	}
+}
+
+// liveApp is a deployment whose release 5 was saved. current leads to the given release, and /live to its uploads.
+func liveApp(t *testing.T, g *gateways, top, release string) (id vault.BackupID, base string) {
+	g.manifest.Store(&api.Manifest{
+		Paths: raw(cmp.Or(top, "/")), Coverage: &api.Coverage{TopBytes: uint32(len(top)), Rules: 3},
+	})
+	id = g.saveUnder(folder("", 0o755), tree.Entry{Path: "current", Kind: tree.Symlink, Target: "rel/5"},
+		folder("rel", 0o755), folder("rel/5", 0o755), g.file("rel/5/code", []byte("saved")),
+		folder("rel/5/up", 0o755), g.file("rel/5/up/a", []byte("saved")))
+	base = t.TempDir()
+	write(t, base+"/app/rel/"+release, map[string]string{"code": "live", "up/a": "live", "up/new": "live"})
+	for link, target := range map[string]string{
+		"app/current": "rel/" + release, "app/later": "../app/./current", "app/loop": "loop",
+		"app/uploads": "current/up", "www": base + "/app", "live": "www/current/up",
+	} {
+		require.NoError(t, os.Symlink(target, base+"/"+link))
+	}
+	return id, base
+}
+
+// requireSparesUploads rolls back twice, as after a stop, with a pattern in which @ stands for base.
+func requireSparesUploads(t *testing.T, g *gateways, id vault.BackupID, base, pattern string) {
+	options := client.RestoreOptions{Delete: true, AnyFolder: true}
+	options.Exclude = []string{strings.ReplaceAll(pattern, "@", base)}
+	for range 2 {
+		_, err := g.client("").Restore(t.Context(), id, base+"/app", options)
+		require.NoError(t, err, pattern)
+		got := contents(t, base+"/app/rel/5")
+		delete(got, "up")
+		require.Equal(t, map[string]string{"code": "saved", "up/a": "live", "up/new": "live"}, got, pattern)
+	}
+}
+
+func TestTR2_ARollbackSparesWhatAnExcludeReachesThroughSymlinks(t *testing.T) {
+	g := newGateways(t)
+	for _, top := range []string{"/srv", ""} {
+		for _, pattern := range []string{
+			"@/app/current/up", "@/app/current/up/*", "@/app/*/up/", "@/app/later/up", "@/app/uploads", "@/live",
+			"@/w*/current/up", "@/w*/rel/5/up", "./current/up", "current/up", top + "/current/up",
+		} {
+			id, base := liveApp(t, g, top, "5")
+			requireSparesUploads(t, g, id, base, pattern)
+		}
+	}
+}
+
+func TestTR2_ARollbackSparesWhatAnExcludeReachesThroughABindMount(t *testing.T) {
+	g := newGateways(t)
+	for bound, pattern := range map[string]string{
+		"app": "@/bound/rel/5/up", "app/rel": "@/b*/5/up", "app/rel/5/up": "@/bound", ".": "@/bound/app/later/up",
+	} {
+		id, base := liveApp(t, g, "", "5")
+		require.NoError(t, os.Mkdir(base+"/bound", 0o755))
+		if syscall.Mount(base+"/"+bound, base+"/bound", "", syscall.MS_BIND, "") != nil {
+			t.Skip("this user may not mount")
+		}
+		t.Cleanup(func() { require.NoError(t, syscall.Unmount(base+"/bound", 0)) })
+		requireSparesUploads(t, g, id, base, pattern)
+	}
+}
+
+func TestTR2_ARollbackChangesNoSymlinkThatAnExcludePassesThrough(t *testing.T) {
+	g := newGateways(t)
+	id, base := liveApp(t, g, "/srv", "6")
+	before := contents(t, base)
+	options := client.RestoreOptions{Delete: true, AnyFolder: true}
+	options.Exclude = []string{base + "/app/current/up"}
+	_, err := g.client("").Restore(t.Context(), id, base+"/app", options)
+	require.ErrorIs(t, err, client.Invalid)
+	require.ErrorContains(t, err, "/app/rel/6/up")
+	require.Equal(t, before, contents(t, base))
+
+	options.Exclude = []string{base + "/app/rel/6/up"}
+	_, err = g.client("").Restore(t.Context(), id, base+"/app", options)
+	require.NoError(t, err)
+	require.Equal(t, map[string]string{"a": "live", "new": "live"}, contents(t, base+"/app/rel/6/up"))
+	require.Equal(t, map[string]string{"a": "saved"}, contents(t, base+"/app/current/up"))
 }

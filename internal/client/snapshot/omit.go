@@ -14,6 +14,7 @@ import (
 type Omission struct {
 	patterns *source.Exclusions
 	places   Selection
+	links    map[string]bool // in the destination: see linksToSpare
 	name     string
 }
 
@@ -31,7 +32,11 @@ func (s *Snapshot) Omit(exclude, places []string, overwritten string) error {
 	if err != nil {
 		return err
 	}
-	o := &Omission{patterns: patterns}
+	links, err := s.linksToSpare(patterns)
+	if err != nil {
+		return err
+	}
+	o := &Omission{patterns: patterns, links: links}
 	for _, place := range slices.SortedFunc(slices.Values(places), tree.Compare) {
 		if !o.places.Contains(place) {
 			o.places = append(o.places, place)
@@ -39,6 +44,28 @@ func (s *Snapshot) Omit(exclude, places []string, overwritten string) error {
 	}
 	o.name, s.Omitted = fmt.Sprintf("%q %q", patterns, o.places), o
 	return nil
+}
+
+// linksToSpare returns the symlinks that excludes pass through and that the backup lacks, which are not to be deleted.
+// It refuses a rollback that would replace one.
+func (s *Snapshot) linksToSpare(patterns *source.Exclusions) (map[string]bool, error) {
+	links, reader := map[string]bool{}, s.reader()
+	for _, link := range patterns.Passages {
+		if patterns.Excludes(link.Path, false) {
+			continue
+		}
+		switch e, err := reader.Lookup(link.Path); {
+		case vault.KindOf(err) == vault.NotFound && s.ctx.Err() == nil || vault.KindOf(err) == vault.Damaged:
+			links[link.Path] = true
+		case err != nil:
+			return nil, s.Finish(err)
+		case e.Kind != tree.Symlink || e.Target != link.Target:
+			return nil, vault.Errorf(vault.Invalid, "nothing was restored, since the exclude %.200q passes through the "+
+				"symlink %q, which differs in the backup: exclude the real path %q, or that symlink too",
+				link.Exclude, link.Path, link.Real)
+		}
+	}
+	return links, nil
 }
 
 // String differs between omissions that were asked for in different words.
@@ -51,7 +78,7 @@ func (o *Omission) String() string {
 
 // Has reports whether a path is left out, by itself or with a folder above it.
 func (o *Omission) Has(path string, isFolder bool) bool {
-	return o != nil && path != "" && (o.patterns.Excludes(path, isFolder) || o.places.Contains(path))
+	return o != nil && path != "" && (o.patterns.Excludes(path, isFolder) || o.places.Contains(path) || o.links[path])
 }
 
 func (o *Omission) hasEntry(e *tree.Entry) bool { return o.Has(e.Path, e.Kind == tree.Dir) }

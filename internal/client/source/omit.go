@@ -16,6 +16,9 @@ import (
 // An absolute one is a path on the source, and also in the folder that is overwritten. If it can match in neither, the
 // rollback is refused. In a backup of Windows it may have either slash, and letters of either case.
 type Exclusions struct {
+	// Passages must stay as they are, for the patterns to keep their meaning.
+	Passages []Passage
+
 	top      string
 	spell    func(string) string
 	patterns Patterns
@@ -32,12 +35,19 @@ func NewExclusions(texts []string, of api.Layout, overwritten string) (*Exclusio
 		x.spell = fold
 	}
 	x.top = x.spell(of.TopPath())
+	var dest *destination
+	if overwritten != "" && len(texts) > 0 {
+		var err error
+		if dest, err = newDestination(overwritten); err != nil {
+			return nil, err
+		}
+	}
 	for _, typed := range texts {
 		text := filepath.ToSlash(typed)
 		if of.Windows {
 			text = strings.TrimPrefix(strings.ReplaceAll(typed, `\`, "/"), "//?/")
 		}
-		readings, err := x.readingsOf(rooted(expand(text)), typed, overwritten)
+		readings, err := x.readingsOf(rooted(expand(text)), typed, dest)
 		if err != nil {
 			return nil, err
 		}

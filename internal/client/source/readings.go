@@ -1,64 +1,118 @@
 package source
 
 import (
+	"path"
 	"path/filepath"
 	"slices"
 	"strings"
 
+	"github.com/lockvault/lockvault/internal/base/mount"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/tree"
 )
 
-// readingsOf returns a pattern, and if it is absolute, those from the backup's top that it stands for in the folder
-// that is overwritten.
-func (x *Exclusions) readingsOf(text, typed, overwritten string) ([]string, error) {
+// A rollback spares a file if an exclude names it on this machine by any route. So the pattern is followed through
+// symlinks (see trail), and each of its spellings is matched against every path at which the destination shows.
+
+// destination is the folder that a restore overwrites. Its paths have forward slashes.
+type destination struct {
+	typed, real string
+	views       []view
+}
+
+// view is an absolute path that shows a place in the destination. The place "" is its top.
+type view struct{ way, place string }
+
+func newDestination(typed string) (*destination, error) {
+	absolute, err := filepath.Abs(typed)
+	if err != nil {
+		return nil, err
+	}
+	absolute = filepath.ToSlash(absolute)
+	d := &destination{typed: typed, real: resolved(absolute)}
+	d.views = []view{{way: absolute}, {way: d.real}}
+	for _, alias := range mount.Aliases(d.real) {
+		place := namesOf(alias.Shown)[len(namesOf(d.real)):]
+		d.views = append(d.views, view{alias.Way, strings.Join(place, "/")})
+	}
+	return d, nil
+}
+
+// readingsOf returns a pattern, and those from the backup's top that it stands for in dest, which may be nil.
+func (x *Exclusions) readingsOf(text, typed string, dest *destination) ([]string, error) {
 	p, ok := parsePattern(text)
 	if !ok {
 		return nil, errMalformed(typed)
 	}
-	if p.subject != ofAbsolutePath || overwritten == "" {
-		return []string{x.spell(text)}, nil
+	readings := []string{x.spell(text)}
+	if p.subject == ofName || dest == nil {
+		return readings, nil
 	}
-	inside := x.insideFolder(overwritten, p.glob)
-	if len(inside) == 0 && !p.keep && len(restsBelow(namesOf(x.spell(p.glob)), namesOf(x.top))) == 0 {
+	t, fromTop := newTrail(dest.real, !p.keep), []string{p.glob}
+	if p.subject == ofAbsolutePath {
+		fromTop = restsBelow(namesOf(x.spell(p.glob)), namesOf(x.top))
+		t.followAbsolute(p.glob)
+	}
+	for _, glob := range fromTop {
+		t.followInside(glob)
+	}
+	var inside []string
+	for _, glob := range t.spellings {
+		inside = append(inside, x.globsInside(dest, glob)...)
+	}
+	if len(inside)+len(fromTop) == 0 && !p.keep {
 		return nil, vault.Errorf(vault.Invalid, "nothing was restored, since the exclude %.200q names nothing inside %q, "+
 			`nor inside the backup's top %q: drop it, or give the path from the destination, as in "./uploads"`,
-			typed, overwritten, x.top+"/")
+			typed, dest.typed, x.top+"/")
 	}
-	readings := []string{x.spell(text)}
-	for _, rest := range inside {
-		if rest = "./" + rest; p.foldersOnly {
-			rest += "/"
+	if !p.keep {
+		x.notePassages(dest, typed, t.passed)
+	}
+	for _, glob := range slices.Compact(slices.Sorted(slices.Values(inside))) {
+		if glob = "./" + glob; p.foldersOnly {
+			glob += "/"
 		}
 		if p.keep {
-			rest = "!" + rest
+			glob = "!" + glob
 		}
-		readings = append(readings, rest)
+		readings = append(readings, glob)
 	}
 	return readings, nil
 }
 
-// insideFolder returns what an absolute glob matches in a folder of this machine. Either may lead through symlinks.
-func (x *Exclusions) insideFolder(folder, glob string) []string {
-	absolute, err := filepath.Abs(folder)
-	if err != nil {
-		return nil
-	}
-	tops := []string{filepath.ToSlash(absolute), resolved(filepath.ToSlash(absolute))}
-	below := func(glob string) (rests []string) {
-		for _, top := range tops {
-			rests = append(rests, restsBelow(namesOf(x.spell(glob)), namesOf(x.spell(top)))...)
+// globsInside returns the globs from the destination's top that match what an absolute one does, by any of its views.
+func (x *Exclusions) globsInside(dest *destination, glob string) (globs []string) {
+	glob = x.spell(glob)
+	for _, v := range dest.views {
+		way, place := x.spell(v.way), escape(x.spell(v.place))
+		for _, rest := range restsBelow(namesOf(glob), namesOf(way)) {
+			globs = append(globs, path.Join(place, rest))
 		}
-		slices.Sort(rests)
-		return slices.Compact(rests)
+		if _, spelledOut := literal(path.Base(glob)); spelledOut && place != "" && tree.MatchGlob(glob, way) {
+			globs = append(globs, place)
+		}
 	}
-	if rests := below(glob); len(rests) > 0 {
-		return rests
+	return globs
+}
+
+// Passage is a symlink in the destination through which an exclude reaches files. If a rollback changed it, the same
+// command would no longer spare them when it is repeated.
+type Passage struct {
+	// Path is from the destination's top. Real is what the exclude reaches there, as an absolute path.
+	Path, Target, Exclude, Real string
+}
+
+func (x *Exclusions) notePassages(dest *destination, typed string, passed []Passage) {
+	for _, link := range passed {
+		for _, v := range dest.views {
+			way, names := namesOf(v.way), namesOf(link.Path)
+			if len(names) > len(way) && slices.Equal(names[:len(way)], way) {
+				inside := link
+				inside.Path, inside.Exclude = path.Join(v.place, path.Join(names[len(way):]...)), typed
+				x.Passages = append(x.Passages, inside)
+			}
+		}
 	}
-	// The last name is not followed, and neither is any from the first wildcard on.
-	plain := glob[:strings.IndexAny(glob+"*", `*?[{\`)]
-	parent := plain[:strings.LastIndex(plain, "/")+1]
-	return below(escape(resolved(parent)) + "/" + glob[len(parent):])
 }
 
 // resolved follows the symlinks in as much of a path as exists. Both have forward slashes.
