@@ -59,6 +59,7 @@ the design moves on, so it may describe code that has gone. The last column says
 | [Staging](restore-staging.md) | Files are built inside the destination, and a resume hashes them. There is no journal. | How it overwrites, by [outage day](outage-day.md) |
 | [A stopped restore only rolls forward](restore-rolls-forward.md) | What is in place stays unless the backup is gone, and exit 0 means all of it. | |
 | [Restore speed](restore-speed.md) | One writer at a time in each file. | For large files, by [direct writes](large-file-limits.md#the-restore-missed-narrowly) |
+| [Why a large restore seemed slow](restore-of-a-large-file.md) | The virtual disk slows tenfold after 7 GB of new data. The code had not become slower. | |
 | [The restore storm](restore-storm.md) | No restore asks the index, and critical ones hold the others back. | Its way of reading, by [restoring by pack](restore-by-pack.md) |
 | [Restoring by pack](restore-by-pack.md) | The client plans by pack, and disks read whole shards. | |
 | [Reading pieces from their holders](reading-by-pieces.md) | A large restore joins its chunks itself, so each byte travels once. | |
