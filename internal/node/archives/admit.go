@@ -105,7 +105,7 @@ func dateText(date int64) string { return time.UnixMilli(date).UTC().Format(time
 // Admit implements gateway.Imports.
 func (s *Service) Admit(ctx context.Context, from *vault.Identity, u *catalog.Upload, past *api.Past) error {
 	origin, err := vault.ID16[vault.BackupID](past.Origin)
-	past.BesideDamaged = false
+	past.BesideDamaged, past.Cluster = false, ""
 	switch {
 	case !from.Has(api.Custodians):
 		return vault.Errorf(vault.Denied, "only an administrator or a compliance officer can date a backup")
@@ -153,7 +153,7 @@ func (s *Service) admitImport(ctx context.Context, from *vault.Identity, past *a
 	holds, err := courtsHolds(past)
 	own := api.ArchiveHold(a.Name, a.Round, from.Name)
 	own.Placed, own.Distinct = today, true
-	past.Holds = append(holds, own)
+	past.Holds, past.Cluster = append(holds, own), a.Cluster
 	return err
 }
 

@@ -80,6 +80,9 @@ func (st *step) beginImport(asked *api.ArchiveChange) error {
 		return err
 	}
 	a.Imported, a.Importer = st.today, st.from.Name
+	if st.Peers.Map().Level() >= vault.ProofLevel {
+		a.Cluster = cluster
+	}
 	return cmp.Or(st.save(a, "archive import", what), st.addBuckets(a, asked.Buckets))
 }
 

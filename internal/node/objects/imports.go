@@ -27,8 +27,8 @@ func (s *Service) TermsOfImport(ctx context.Context, u *catalog.Upload, object *
 	return &twin.Terms{Fence: fence}, checkObjectLock(bucket, object)
 }
 
-// checkSparesOwn refuses an imported object that would overwrite one which was put in this cluster, or which
-// was imported and is in no archive any more.
+// checkSparesOwn lets an imported object overwrite only an earlier one of the same cluster, which that cluster has
+// overwritten too, and which is still in an archive. The objects of two other clusters never hide each other.
 func (s *Service) checkSparesOwn(ctx context.Context, state rsm.Reader, object *api.Object, past *api.Past) error {
 	overwritable := func(b *catalog.Backup) bool { return !b.Object.Versioned && !b.Object.Hidden }
 	current, err := first(s.versions(ctx, state, past.Source, object.Name(), overwritable))
@@ -38,9 +38,14 @@ func (s *Service) checkSparesOwn(ctx context.Context, state rsm.Reader, object *
 	case current.Unconfirmed:
 		return vault.Errorf(vault.Busy, "backup %s has that name, and is being committed or removed", current.ID())
 	case current.ID().SameOrigin(vault.BackupID(past.Origin)): // it is damaged, and this is its copy
-	case (current.Imported == 0 || !current.IsArchived()) && !current.Follows(past):
+	case current.Follows(past):
+		if from := current.ImportedBy.GetCluster(); from != "" && from != past.Cluster && !past.Hidden {
+			return vault.Errorf(vault.Failed, "it would be overwritten by the object of that key from another cluster, "+
+				"backup %s: move that away first", current.ID())
+		}
+	case past.Cluster == "" || current.ImportedBy.GetCluster() != past.Cluster || !current.IsArchived():
 		return vault.Errorf(vault.Failed,
-			"it would overwrite this cluster's own object of that key, backup %s: move that away first", current.ID())
+			"it would overwrite this cluster's object of that key, backup %s: move that away first", current.ID())
 	}
 	return nil
 }

@@ -148,10 +148,12 @@ type Archive struct {
 	Digest  []byte `protobuf:"bytes,10,opt,name=digest,proto3" json:"digest,omitempty"`
 	Backups uint64 `protobuf:"varint,11,opt,name=backups,proto3" json:"backups,omitempty"`
 	// When it was last imported, and by whom if that import has not ended.
-	Imported      int64  `protobuf:"varint,12,opt,name=imported,proto3" json:"imported,omitempty"`
-	Importer      string `protobuf:"bytes,13,opt,name=importer,proto3" json:"importer,omitempty"`
-	Retired       int64  `protobuf:"varint,14,opt,name=retired,proto3" json:"retired,omitempty"`
-	RetiredBy     string `protobuf:"bytes,15,opt,name=retired_by,json=retiredBy,proto3" json:"retired_by,omitempty"`
+	Imported  int64  `protobuf:"varint,12,opt,name=imported,proto3" json:"imported,omitempty"`
+	Importer  string `protobuf:"bytes,13,opt,name=importer,proto3" json:"importer,omitempty"`
+	Retired   int64  `protobuf:"varint,14,opt,name=retired,proto3" json:"retired,omitempty"`
+	RetiredBy string `protobuf:"bytes,15,opt,name=retired_by,json=retiredBy,proto3" json:"retired_by,omitempty"`
+	// Level 5, once it is imported: the fingerprint of the cluster that has sealed it.
+	Cluster       string `protobuf:"bytes,11600,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -287,6 +289,13 @@ func (x *Archive) GetRetired() int64 {
 func (x *Archive) GetRetiredBy() string {
 	if x != nil {
 		return x.RetiredBy
+	}
+	return ""
+}
+
+func (x *Archive) GetCluster() string {
+	if x != nil {
+		return x.Cluster
 	}
 	return ""
 }
@@ -699,6 +708,8 @@ type Past struct {
 	AskedAt int64  `protobuf:"varint,28,opt,name=asked_at,json=askedAt,proto3" json:"asked_at,omitempty"`
 	// Level 5, set only by the node that admits it: the cluster has this backup, but damaged.
 	BesideDamaged bool `protobuf:"varint,10301,opt,name=beside_damaged,json=besideDamaged,proto3" json:"beside_damaged,omitempty"`
+	// Level 5, set only by the node that admits it: as in its Archive.
+	Cluster       string `protobuf:"bytes,11600,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -936,6 +947,13 @@ func (x *Past) GetBesideDamaged() bool {
 	return false
 }
 
+func (x *Past) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
+}
+
 // AdoptRequest asks for the backup of an origin, in any cell, and gives it what it lacks of a past's lock and holds.
 // It fails as NotFound if there is none, and as Locked if it was erased.
 type AdoptRequest struct {
@@ -1157,7 +1175,7 @@ var File_internal_protocol_api_archive_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_api_archive_proto_rawDesc = "" +
 	"\n" +
-	"#internal/protocol/api/archive.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\x1a#internal/protocol/api/buckets.proto\x1a#internal/protocol/api/catalog.proto\x1a!internal/protocol/api/churn.proto\x1a\"internal/protocol/api/object.proto\x1a\"internal/protocol/api/ticket.proto\"\xcc\x03\n" +
+	"#internal/protocol/api/archive.proto\x12\rlockvault.api\x1a\"internal/protocol/api/backup.proto\x1a#internal/protocol/api/buckets.proto\x1a#internal/protocol/api/catalog.proto\x1a!internal/protocol/api/churn.proto\x1a\"internal/protocol/api/object.proto\x1a\"internal/protocol/api/ticket.proto\"\xe7\x03\n" +
 	"\aArchive\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\rR\x05round\x122\n" +
@@ -1175,7 +1193,8 @@ const file_internal_protocol_api_archive_proto_rawDesc = "" +
 	"\bimporter\x18\r \x01(\tR\bimporter\x12\x18\n" +
 	"\aretired\x18\x0e \x01(\x03R\aretired\x12\x1d\n" +
 	"\n" +
-	"retired_by\x18\x0f \x01(\tR\tretiredBy\"<\n" +
+	"retired_by\x18\x0f \x01(\tR\tretiredBy\x12\x19\n" +
+	"\acluster\x18\xd0Z \x01(\tR\acluster\"<\n" +
 	"\x05State\x12\v\n" +
 	"\aWRITING\x10\x00\x12\v\n" +
 	"\aWRITTEN\x10\x01\x12\f\n" +
@@ -1210,7 +1229,7 @@ const file_internal_protocol_api_archive_proto_rawDesc = "" +
 	"\x05round\x18\x02 \x01(\rR\x05round\x12\x18\n" +
 	"\abackups\x18\x03 \x03(\fR\abackups\">\n" +
 	"\x11ArchiveHoldsReply\x12)\n" +
-	"\x05pasts\x18\x01 \x03(\v2\x13.lockvault.api.PastR\x05pasts\"\x9c\a\n" +
+	"\x05pasts\x18\x01 \x03(\v2\x13.lockvault.api.PastR\x05pasts\"\xb7\a\n" +
 	"\x04Past\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\fR\x06origin\x12\x18\n" +
 	"\acreated\x18\x02 \x01(\x03R\acreated\x12\x16\n" +
@@ -1246,7 +1265,8 @@ const file_internal_protocol_api_archive_proto_rawDesc = "" +
 	"\aarchive\x18\x1a \x01(\tR\aarchive\x12\x14\n" +
 	"\x05round\x18\x1b \x01(\rR\x05round\x12\x19\n" +
 	"\basked_at\x18\x1c \x01(\x03R\aaskedAt\x12&\n" +
-	"\x0ebeside_damaged\x18\xbdP \x01(\bR\rbesideDamaged\"O\n" +
+	"\x0ebeside_damaged\x18\xbdP \x01(\bR\rbesideDamaged\x12\x19\n" +
+	"\acluster\x18\xd0Z \x01(\tR\acluster\"O\n" +
 	"\fAdoptRequest\x12'\n" +
 	"\x04past\x18\x01 \x01(\v2\x13.lockvault.api.PastR\x04past\x12\x16\n" +
 	"\x06backup\x18\x02 \x01(\fR\x06backup\"T\n" +

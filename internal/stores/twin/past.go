@@ -21,7 +21,7 @@ func (s *Service) recordPast(ctx context.Context, u *catalog.Upload, today int64
 	b := commit.Backup
 	b.Backdate(past)
 	if s.config.Peers.Map().Level() >= vault.ProofLevel {
-		b.ImportedBy = &catalog.ImportedBy{Name: u.By, Archive: past.Archive}
+		b.ImportedBy = &catalog.ImportedBy{Name: u.By, Archive: past.Archive, Cluster: past.Cluster}
 	}
 	if !fromArchive {
 		return commit, nil

@@ -13,7 +13,6 @@ import (
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/client/objects"
 	"github.com/lockvault/lockvault/internal/protocol/api"
-	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -160,36 +159,57 @@ func TestAR1_AVersionEntersOnlyABucketThatHasVersions(t *testing.T) {
 	})
 }
 
-// importTwoClusters imports an object of one key from each of two other clusters. It reports whether the first one's is still listed.
-func importTwoClusters(o office, retireFirst bool) (kept bool, _ error) {
-	var dirs []string
-	for _, clinic := range []string{"a", "b"} {
-		o.elsewhere(func(there office) {
-			there.withBucket().put("db.sql", clinic)
-			dir, _ := there.written(clinic, false)
-			dirs = append(dirs, dir)
+func TestTS2_TheObjectsOfTwoClustersNeverReplaceEachOther(t *testing.T) {
+	for name, c := range map[string]struct {
+		first, second     string
+		retired, archived bool
+	}{
+		"while the first archive stands": {first: "a", second: "b"},
+		"once it is retired":             {first: "a", second: "b", retired: true},
+		"in the cluster's own archive":   {first: "a", second: "b", retired: true, archived: true},
+		"the newer one first":            {first: "b", second: "a"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inOffice(t, func(o office) {
+				dirs := map[string]string{}
+				for _, clinic := range []string{"a", "b"} {
+					o.elsewhere(func(there office) {
+						there.withBucket().put("db.sql", clinic)
+						dirs[clinic], _ = there.written(clinic, false)
+					})
+				}
+				here := o.withBucket()
+				o.imported(dirs[c.first])
+				if c.retired {
+					require.NoError(o, o.retire(c.first))
+				}
+				if c.archived {
+					o.written("monthly", false)
+				}
+				require.ErrorContains(o, errOf(o.tryImport(dirs[c.second])), "move that away first")
+				time.Sleep(time.Minute) // for the bucket's keepers to sweep
+				require.Equal(o, c.first, here.get("db.sql"))
+			})
 		})
 	}
-	here := o.withBucket()
-	o.imported(dirs[0])
-	if retireFirst {
-		require.NoError(o, o.retire("a"))
-	}
-	_, err := o.tryImport(dirs[1])
-	time.Sleep(time.Minute) // for the bucket's keepers to sweep
-	return here.get("db.sql") == "a", err
 }
 
 func TestTS2_AnImportOverwritesNoObjectWhoseArchiveIsRetired(t *testing.T) {
 	inOffice(t, func(o office) {
-		kept, err := importTwoClusters(o, true)
-		require.ErrorContains(o, err, "would overwrite")
-		require.True(o, kept)
+		var jan, feb string
+		o.elsewhere(func(there office) {
+			e := there.withBucket()
+			e.put("db.sql", "january")
+			jan, _ = there.written("jan", false)
+			require.NoError(o, there.retire("jan"))
+			e.put("db.sql", "february")
+			feb, _ = there.written("feb", false)
+		})
+		here := o.withBucket()
+		o.imported(jan)
+		require.NoError(o, o.retire("jan"))
+		require.ErrorContains(o, errOf(o.tryImport(feb)), "would overwrite")
+		time.Sleep(time.Minute) // for the bucket's keepers to sweep
+		require.Equal(o, "january", here.get("db.sql"))
 	})
-}
-
-func TestKnownBug_TS2_AnImportOverwritesNoOtherClustersObject(t *testing.T) {
-	var kept bool
-	inOffice(t, func(o office) { kept, _ = importTwoClusters(o, false) })
-	knowntest.Expect(t, kept, "an import replaces no object that came from another cluster")
 }
