@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/choose"
@@ -53,7 +52,7 @@ func (c *Client) checkSameName(ctx context.Context, chosen *Listing, saved strin
 			err = nil
 		case err != nil:
 			return err
-		case len(details.Paths) == 0 || slices.Equal(details.Paths, own.Paths) || saved != "" && !choose.Names(details, saved):
+		case len(details.Paths) == 0 || choose.SameNames(details, own) || saved != "" && !choose.Names(details, saved):
 		case api.IsBucket(chosen.Source):
 			return vault.Errorf(Invalid, `it is a bucket, and a step restores one object, so beside %q it would lack others such as %q: `+
 				`give it a step with "saved" for each, or copy it with an S3 client`, own.Top, details.Paths[0])

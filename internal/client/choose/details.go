@@ -17,6 +17,8 @@ type Details struct {
 	Labels map[string]string
 
 	image *api.Image
+	// key is that of an S3 object. It is "" for any other backup, and if a node of 0.8.0 has answered.
+	key string
 	// places holds Paths, and Top if that is above all that a redaction has left of them.
 	places []string
 	// mayBeRedacted says that it may have lost some of Paths, and mayNameKeptTop that its top may stand for them all.
@@ -28,7 +30,7 @@ func DetailsOf(manifest *api.Manifest) *Details {
 	if manifest == nil {
 		return nil
 	}
-	d := &Details{Labels: map[string]string{}, image: manifest.Image}
+	d := &Details{Labels: map[string]string{}, image: manifest.Image, key: string(manifest.Object.GetKey())}
 	maps.Copy(d.Labels, manifest.Labels)
 	for _, path := range manifest.Paths {
 		d.places = append(d.places, string(path))
@@ -64,8 +66,21 @@ func PlacesOf(d *Details) []string { return d.places }
 // IsStream reports whether a backup is of a stream, an image or an object.
 func IsStream(d *Details) bool { return d.Top != "" && !strings.ContainsAny(d.Top, `/\`) }
 
-// Names reports whether a backup names a path or stream that matches a pattern.
+// SameNames reports whether two backups name the same paths, or are of the same S3 key.
+func SameNames(d, other *Details) bool {
+	return slices.Equal(d.Paths, other.Paths) && (d.key == other.key || d.key == "" || other.key == "")
+}
+
+// hasKey reports whether a backup is of an S3 key. Without the key, its path has to do.
+func (d *Details) hasKey(key string) bool {
+	return d.key == key || d.key == "" && slices.Contains(d.Paths, key)
+}
+
+// Names reports whether a backup names a path, stream or S3 key that matches a pattern.
 func Names(d *Details, pattern string) bool {
+	if d.key != "" {
+		return d.key == pattern || api.MatchSource(pattern, d.key)
+	}
 	spell := func(path string) string { return path }
 	if api.StartsWithDrive(pattern) {
 		windows := api.Origin{Windows: true}

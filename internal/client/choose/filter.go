@@ -24,6 +24,8 @@ type Filter struct {
 	name    string
 	like    *Listing
 	fullest bool
+	// isKey says that Saved is an S3 key, in which no letter is special.
+	isKey bool
 }
 
 // NamesJob reports whether the job was given by a name or an ID.
@@ -42,12 +44,20 @@ func (f Filter) MayMean(other *Listing) bool {
 }
 
 func (f Filter) mayName(l *Listing) bool {
-	return f.Saved == "" || l.Details == nil || Names(l.Details, f.Saved)
+	return f.Saved == "" || l.Details == nil || f.isSavedBy(l.Details)
+}
+
+func (f Filter) isSavedBy(d *Details) bool {
+	if f.isKey {
+		return d.hasKey(f.Saved)
+	}
+	return Names(d, f.Saved)
 }
 
 // resolveJob reads Job as the first of these that fits: a job's name, FullestJob, an ID or its start, and a path or stream.
+// In a bucket the last is a key.
 func (s *survey) resolveJob() (Filter, error) {
-	f := Filter{Saved: s.Saved}
+	f, isBucket := Filter{Saved: s.Saved}, api.IsBucket(s.newest().Source)
 	withID := slices.DeleteFunc(slices.Clone(s.backups), func(l *Listing) bool {
 		return len(s.Job) < minJobDigits || !strings.HasPrefix(l.ID.String(), strings.ToLower(s.Job))
 	})
@@ -55,7 +65,7 @@ func (s *survey) resolveJob() (Filter, error) {
 	case s.Job == "":
 	case slices.ContainsFunc(s.backups, func(l *Listing) bool { return l.Job == s.Job }):
 		f.name = s.Job
-	case s.Job == FullestJob:
+	case s.Job == FullestJob && !isBucket:
 		f.fullest = true
 	case len(withID) > 1:
 		return f, vault.Errorf(vault.Invalid, "several backups start with %s: give more of the ID", s.Job)
@@ -63,6 +73,8 @@ func (s *survey) resolveJob() (Filter, error) {
 		f.like = withID[0]
 	case s.Saved != "":
 		return f, s.errNoSuch(fmt.Sprintf("of the job %.200q", s.Job))
+	case isBucket:
+		f.Saved, f.isKey = s.Job, true
 	default:
 		f.Saved = cmp.Or(strings.TrimRight(s.Job, "/"), s.Job)
 	}
@@ -114,7 +126,7 @@ func (s *survey) isVersionOf(l, other *Listing) (bool, error) {
 		return false, err
 	}
 	others, err := s.detailsOf(other)
-	return err == nil && slices.Equal(own.Paths, others.Paths), err
+	return err == nil && SameNames(own, others), err
 }
 
 // newestAdmitted fails as NotFound if the filter leaves nothing.

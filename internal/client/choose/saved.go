@@ -34,7 +34,7 @@ func (s *survey) saves(l *Listing) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	if !Names(details, pattern) {
+	if !s.filter.isSavedBy(details) {
 		s.passed[l.Series] = l.Series != 0 && details.standsForSeries() && !slices.ContainsFunc(details.Paths, mayHoldDate().MatchString)
 		return false, nil
 	}
@@ -59,7 +59,7 @@ func (s *survey) lineSaves(line *Line) (bool, error) {
 		return saves, err
 	}
 	sibling := s.siblingDetails(line.Last)
-	return sibling != nil && Names(sibling, s.filter.Saved), nil
+	return sibling != nil && s.filter.isSavedBy(sibling), nil
 }
 
 func (s *survey) detailsOf(l *Listing) (_ *Details, err error) {
@@ -90,7 +90,7 @@ func (s *survey) siblingDetails(lost *Listing) *Details {
 }
 
 // standsForSeries reports whether the names in the rest of its series differ only by their dates, and by what redactions have taken.
-func (d *Details) standsForSeries() bool { return !d.mayBeRedacted && len(d.Paths) > 0 }
+func (d *Details) standsForSeries() bool { return !d.mayBeRedacted && len(d.Paths) > 0 && d.key == "" }
 
 // mayNameOnAnyDate is Names for the same paths with other dates. It goes by the fixed text at each end.
 func (d *Details) mayNameOnAnyDate(pattern string) bool {

@@ -136,6 +136,17 @@ func TestMA4_AWriteCallsOffADeletionThatWasLeftHalfDone(t *testing.T) {
 	})
 }
 
+func TestKnownBug_MA1_AStaleWriteErasesANewerObjectBelowLevel5(t *testing.T) {
+	var err error
+	withStoreAt(t, vault.LineLevel, func(t *testing.T, s *store) {
+		stale := s.now(0)
+		time.Sleep(time.Minute)
+		s.mustPut(s.now(1), text("k", "newer"))
+		_, err = stale.Delete(t.Context(), []byte("k"), nil)
+	})
+	knowntest.Expect(t, err != nil, "a write that a balancer has held up erases no newer object")
+}
+
 func TestKnownBug_TS3_ASlowClockReplacesWhatAnotherHasJustPut(t *testing.T) {
 	var err error
 	withStoreAt(t, vault.ProofLevel, func(t *testing.T, s *store) {
@@ -157,13 +168,25 @@ func TestMA1_ACompletionOutlastsItsClientsPatience(t *testing.T) {
 	})
 }
 
-func TestKnownBug_TS4_AKeyNamesOnlyItsOwnObject(t *testing.T) {
-	var kept bool
+func TestTS4_AKeyNamesOnlyItsOwnObject(t *testing.T) {
 	withStoreAt(t, vault.ProofLevel, func(t *testing.T, s *store) {
-		own := s.mustPut(s.east, text("d/e", "one"))
-		s.mustPut(s.east, text("d//e", "another"))
-		chosen, err := s.Client("").Newest(t.Context(), client.NewestOptions{Source: source, Job: "d/e"})
-		kept = err != nil || chosen.ID == client.BackupID(own.Backup.Id)
+		ids := map[string]client.BackupID{}
+		for _, key := range []string{
+			"d/e", "d//e", "d/e/", "C:/Docs/Plan", "C:/docs/plan", "/abs", "a[1]", "a1", "fullest", "x/./y", "x/_/y",
+		} {
+			ids[key] = client.BackupID(s.mustPut(s.east, text(key, key)).Backup.Id)
+		}
+		c := s.Client("")
+		for key, id := range ids {
+			for _, job := range []string{key, id.String()} {
+				chosen, err := c.Newest(t.Context(), client.NewestOptions{Source: source, Job: job, ToErase: true})
+				require.NoError(t, err, key)
+				require.Equal(t, id, chosen.ID, key)
+			}
+		}
+		for _, absent := range []string{"abs", "d/*", "c:/docs/plan"} {
+			_, err := c.Newest(t.Context(), client.NewestOptions{Source: source, Job: absent})
+			require.ErrorIs(t, err, client.NotFound, absent)
+		}
 	})
-	knowntest.Expect(t, kept, "--job KEY never takes the object of another key")
 }
