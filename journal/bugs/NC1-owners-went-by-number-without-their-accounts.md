@@ -12,4 +12,4 @@ Fixed in 0.9.0.
 
 **Test.** `TestNC1_OwnersGoByNameIfTheListOfAccountsIsExcluded`.
 
-**A later tester** found that this fix gave files to the wrong group if `etc/group` came back without `etc/passwd`. A restore now judges groups by their own list (`TestNC1_GroupsGoByTheirOwnList`). `--tar` still goes by `etc/passwd` for both.
+**A later tester** found that this fix gave files to the wrong group if `etc/group` came back without `etc/passwd`. A restore and `--tar` now judge groups by their own list (`TestNC1_GroupsGoByTheirOwnList`, `TestNC1_AnArchiveNamesGroupsByTheirOwnList`).

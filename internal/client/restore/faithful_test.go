@@ -147,6 +147,20 @@ func TestNC1_OwnersGoByNameIfTheListOfAccountsIsExcluded(t *testing.T) {
 	}
 }
 
+func TestNC1_AnArchiveNamesGroupsByTheirOwnList(t *testing.T) {
+	g := newGateways(t)
+	notes := g.file("notes", nil)
+	notes.User, notes.UID, notes.Group, notes.GID = "ana", 77, "payroll", 78
+	id := g.save(folder("etc", 0o755), g.file("etc/group", nil), g.file("etc/passwd", nil), notes)
+	for exclude, names := range map[string]string{"other": ":", "./etc/passwd": "ana:", "./etc/group": ":payroll"} {
+		var out bytes.Buffer
+		options := client.ReadOptions{Exclude: []string{exclude}}
+		require.NoError(t, g.client("").WriteTar(t.Context(), &out, id, options, nil))
+		header := headersOf(t, &out)["./notes"]
+		require.Equal(t, names, header.Uname+":"+header.Gname, exclude)
+	}
+}
+
 func TestNC1_GroupsGoByTheirOwnList(t *testing.T) {
 	root, err := user.LookupGroupId("0")
 	require.NoError(t, err)

@@ -48,11 +48,18 @@ var tarFailure = fmt.Appendf(nil, "%-1024s", "The restore failed, so this archiv
 // WriteTar writes the selection, and the folders that lead to it, as a POSIX (pax) archive. The archive gets its end
 // marker only after the last check, and one that is cut short does not read as whole.
 func (s *Snapshot) WriteTar(out io.Writer, selection Selection, progress func(done, total uint64)) error {
-	byNumber, err := s.HasAccounts(selection)
+	ownUsers, err := s.HasAccounts(selection)
 	if err != nil {
 		return s.Finish(err)
 	}
-	w := &tarWriter{out: s.Output(out), total: s.Size(selection), progress: progress, accounts: s.aclNames(byNumber), byNumber: byNumber}
+	ownGroups, err := s.HasGroups(selection)
+	if err != nil {
+		return s.Finish(err)
+	}
+	w := &tarWriter{
+		out: s.Output(out), total: s.Size(selection), progress: progress,
+		accounts: s.aclNames(ownUsers, ownGroups), ownUsers: ownUsers, ownGroups: ownGroups,
+	}
 	file, isFile := out.(*os.File)
 	if isFile {
 		w.piped, w.start = waitsForReader(file), startIn(file)
@@ -105,8 +112,8 @@ type tarWriter struct {
 	shown  int64 // the last byte of the last body that is all sent
 
 	accounts func(group bool, id uint32) string
-	// byNumber leaves out the names of accounts, since the list of those comes back too.
-	byNumber bool
+	// ownUsers and ownGroups leave out the names of those, since their list comes back too.
+	ownUsers, ownGroups bool
 
 	trimmed      int // entries that lack attributes
 	firstTrimmed string
@@ -120,8 +127,11 @@ func (w *tarWriter) begin(e *tree.Entry) error {
 		return err
 	}
 	header := tarHeader(e, w.accounts)
-	if w.byNumber {
-		header.Uname, header.Gname = "", ""
+	if w.ownUsers {
+		header.Uname = ""
+	}
+	if w.ownGroups {
+		header.Gname = ""
 	}
 	if trim(header, e.Xattrs) {
 		w.trimmed, w.firstTrimmed = w.trimmed+1, cmp.Or(w.firstTrimmed, strings.Clone(cmp.Or(e.Path, ".")))
@@ -264,14 +274,12 @@ func tarName(e *tree.Entry) string {
 }
 
 // aclNames returns the names of the accounts in ACLs.
-func (s *Snapshot) aclNames(byNumber bool) func(group bool, id uint32) string {
+func (s *Snapshot) aclNames(ownUsers, ownGroups bool) func(group bool, id uint32) string {
 	names := map[bool]map[uint32]string{false: {}, true: {}}
-	accounts := s.Manifest.GetCoverage().GetAclAccounts()
-	if byNumber {
-		accounts = nil
-	}
-	for _, a := range accounts {
-		names[a.Group][a.Id] = string(a.Name)
+	for _, a := range s.Manifest.GetCoverage().GetAclAccounts() {
+		if a.Group && !ownGroups || !a.Group && !ownUsers {
+			names[a.Group][a.Id] = string(a.Name)
+		}
 	}
 	return func(group bool, id uint32) string { return names[group][id] }
 }
