@@ -87,7 +87,7 @@ func (p *program) commandLine(ctx context.Context) ([]string, error) {
 	case exec.CommandContext(ctx, strict[0], slices.Concat(strict[1:], []string{"-c", ":"})...).Run() != nil:
 		return nil, fmt.Errorf(`%s, and the shell has no pipefail, so it would hide a failed dump: `+
 			`make "#!/bin/bash" the first line of %s, and "set -o pipefail" the second`, found.first, p.path)
-	case found.tested != "" && namesPipefail.Match(p.script):
+	case found.tested != "" && found.setsPipefail:
 		return []string{p.path}, nil
 	case found.tested != "":
 		return nil, fmt.Errorf(`%s, so a failed dump could be hidden: add "set -o pipefail" to %s, and check that it still does the same`,
@@ -95,9 +95,6 @@ func (p *program) commandLine(ctx context.Context) ([]string, error) {
 	}
 	return slices.Concat(strict, options, []string{p.path}), nil
 }
-
-// namesPipefail matches a script whose author has chosen where that option holds.
-var namesPipefail = regexp.MustCompile(`(?m)(\A#!|^)[^#\n]*\bpipefail\b`)
 
 // shell splits a shell script's first line where an option can be added. It returns nil for any other program.
 // For "#!/usr/bin/env -S bash --norc -e", that is after "--norc", since long options must come first.

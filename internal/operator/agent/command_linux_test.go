@@ -141,3 +141,28 @@ func TestTP6_ACommandWritesToAFileThatOutlastsIt(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "progress\n", line)
 }
+
+func TestTP1_ASourcedFileIsReadAsTheShellWould(t *testing.T) {
+	dir := t.TempDir()
+	for name, text := range map[string]string{
+		"my env": "A=1", "piped": "dump | gzip", "strict": "set -o pipefail", "unused": "f() { set -o pipefail; }",
+	} {
+		require.NoError(t, os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600))
+	}
+	for script, want := range map[string]struct{ piped, strict bool }{
+		`. "@/my env"`:                        {},
+		`. '@'/"my env"`:                      {},
+		`. "@/piped"`:                         {piped: true},
+		`. @/pipe[d]`:                         {piped: true},
+		`. "@/$name"`:                         {piped: true},
+		`. "@/strict"; a | b || exit`:         {piped: true, strict: true},
+		`. @/unused; a | b || exit`:           {piped: true},
+		`su -c "set -o pipefail" | b || exit`: {piped: true},
+		`f() { set -euo "pipefail"; a | b; }`: {piped: true, strict: true},
+		"#!/bin/bash -o pipefail\na | b || c": {piped: true, strict: true},
+	} {
+		found := pipelinesIn("job", []byte(strings.ReplaceAll(script, "@", dir)))
+		require.Equal(t, want.piped, found.first != "", script)
+		require.Equal(t, want.strict, found.setsPipefail, script)
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 
 	"mvdan.cc/sh/v3/syntax"
 )
@@ -25,11 +26,13 @@ type pipelines struct {
 
 	readsStatus  bool // the script uses $?
 	exitsOnError bool
+	// setsPipefail says that the script's author has chosen where that option holds.
+	setsPipefail bool
 	sourced      int
 }
 
 func pipelinesIn(path string, script []byte) *pipelines {
-	p := new(pipelines)
+	p := &pipelines{setsPipefail: startsWithPipefail.Match(script)}
 	if p.search(path, script, false); p.readsStatus && p.first != "" {
 		p.tested = cmp.Or(p.tested, p.first+" whose status the script may test")
 	}
@@ -42,17 +45,64 @@ func (p *pipelines) noteUnknown(format string, args ...any) {
 }
 
 func (p *pipelines) search(path string, script []byte, tested bool) {
-	if len(script) > maxScriptBytes {
-		p.noteUnknown("%s has over %d bytes, and cannot be searched for pipelines", path, maxScriptBytes)
-		return
-	}
-	file, err := syntax.NewParser().Parse(bytes.NewReader(script), "")
+	isSourced := p.sourced > 0
+	file, err := parse(script)
 	if err != nil {
 		p.noteUnknown("%s cannot be searched for pipelines (%v)", path, err)
+		p.setsPipefail = p.setsPipefail || !isSourced && namesPipefail.Match(script)
 		return
 	}
+	p.setsPipefail = p.setsPipefail || setsPipefail(file, isSourced)
 	p.exitsOnError = p.exitsOnError || errexit.Match(script)
 	p.walk(path, file, tested)
+}
+
+func parse(script []byte) (*syntax.File, error) {
+	if len(script) > maxScriptBytes {
+		return nil, fmt.Errorf("it has over %d bytes", maxScriptBytes)
+	}
+	return syntax.NewParser().Parse(bytes.NewReader(script), "")
+}
+
+var (
+	startsWithPipefail = regexp.MustCompile(`\A#!.*\bpipefail\b`)
+	// namesPipefail has to do for a script that cannot be parsed.
+	namesPipefail = regexp.MustCompile(`(?m)^[^#\n]*\bpipefail\b`)
+)
+
+// setsPipefail reports whether a file sets that option for its own shell, and not only for one that it starts.
+// In a sourced file a function does not count, since the script may never call it.
+func setsPipefail(file *syntax.File, isSourced bool) (sets bool) {
+	syntax.Walk(file, func(node syntax.Node) bool {
+		if call, isCall := node.(*syntax.CallExpr); isCall && len(call.Args) > 1 {
+			isOption := func(word *syntax.Word) bool { return plainText(word.Parts) == "pipefail" }
+			isSetter := slices.Contains([]string{"set", "shopt", "setopt"}, call.Args[0].Lit())
+			sets = sets || isSetter && slices.ContainsFunc(call.Args, isOption)
+		}
+		_, isFunction := node.(*syntax.FuncDecl)
+		return !isSourced || !isFunction
+	})
+	return sets
+}
+
+// plainText returns a word without its quotes, or "" if the shell may put something in for a part of it.
+func plainText(parts []syntax.WordPart) (text string) {
+	for _, part := range parts {
+		var piece string
+		switch n := part.(type) {
+		case *syntax.Lit:
+			piece = n.Value
+		case *syntax.SglQuoted:
+			piece = n.Value
+		case *syntax.DblQuoted:
+			piece = plainText(n.Parts)
+		}
+		if piece == "" || strings.ContainsAny(piece, `\*?[{`) {
+			return ""
+		}
+		text += piece
+	}
+	return text
 }
 
 // errexit matches a script in which a failure may end a subshell, and leave the rest to go on.
@@ -133,7 +183,7 @@ func (p *pipelines) follow(path string, call *syntax.CallExpr, tested bool) {
 	if len(call.Args) < 2 || !slices.Contains([]string{".", "source", "eval"}, call.Args[0].Lit()) {
 		return
 	}
-	name := call.Args[1].Lit()
+	name := plainText(call.Args[1].Parts)
 	if p.sourced++; call.Args[0].Lit() == "eval" || !filepath.IsAbs(name) || p.sourced > maxSourced {
 		p.noteUnknown("line %d of %s runs text that cannot be searched for pipelines", call.Pos().Line(), path)
 		return
