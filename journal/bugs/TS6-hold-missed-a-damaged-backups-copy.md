@@ -8,6 +8,6 @@ Fixed before any release had it. AR7's fix had caused it.
 
 **Cause.** The copy takes over locks and holds once, as it is imported.
 
-**Fix.** Such a lock or hold is refused, with the copy's ID. A hold that one site takes alone does not pass that check.
+**Fix.** Such a lock or hold is refused, with the copy's ID. So is a hold that one site takes alone, which the first fix had missed.
 
-**Test.** `TestAR7_AnImportAddsACopyBesideADamagedBackup`.
+**Tests.** `TestAR7_AnImportAddsACopyBesideADamagedBackup` and `TestTS6_OneSiteAloneRefusesAHoldThatWouldMissTheCopy`.

@@ -50,6 +50,13 @@ func (s *Service) serveHoldAlone(ctx context.Context, from *vault.Identity, requ
 	if err != nil {
 		return nil, err
 	}
+	if len(request.Backup) > 0 {
+		if refusal := view(s, func(r rsm.Reader) *catalog.Refusal {
+			return refuseIfImportedAgain(r, catalog.GetBackup(r, vault.BackupID(request.Backup)))
+		}); refusal != nil {
+			return nil, refusal.Err()
+		}
+	}
 	h := &catalog.LoneHold{
 		Backup: request.Backup,
 		Hold: &api.Hold{

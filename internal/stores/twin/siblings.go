@@ -44,13 +44,22 @@ func (r request) eraseSiblings(ctx context.Context, in *catalog.Intent, b *catal
 // protectsOnlyDamage refuses a client's lock or hold on a damaged backup whose files are in a copy, since that could still expire.
 func (r request) protectsOnlyDamage(in *catalog.Intent, b *catalog.Backup) *catalog.Refusal {
 	protects := in.Action == catalog.Action_LOCK || in.Action == catalog.Action_HOLD
-	if !protects || !b.Damaged || len(in.Request) == 0 {
+	if !protects || len(in.Request) == 0 {
 		return nil
 	}
-	for _, other := range view(r.Service, func(state rsm.Reader) []*catalog.Backup { return b.Siblings(state) }) {
+	return view(r.Service, func(state rsm.Reader) *catalog.Refusal { return refuseIfImportedAgain(state, b) })
+}
+
+// refuseIfImportedAgain names the copy of a damaged backup, if it has one. b may be nil.
+func refuseIfImportedAgain(state rsm.Reader, b *catalog.Backup) *catalog.Refusal {
+	if !b.GetDamaged() {
+		return nil
+	}
+	for _, other := range b.Siblings(state) {
 		if other.Order > b.Order {
 			return catalog.Refused(vault.Failed,
-				"backup %s is damaged, and has been imported again as %s, which has its files: protect that one", r.id, other.ID())
+				"backup %s is damaged, and has been imported again as %s, which has its files: protect that one",
+				b.ID(), other.ID())
 		}
 	}
 	return nil

@@ -77,3 +77,16 @@ func TestAR7_RedactingTheCopyErasesTheDamagedBackup(t *testing.T) {
 		o.refusesAsErased(dir)
 	})
 }
+
+func TestTS6_OneSiteAloneRefusesAHoldThatWouldMissTheCopy(t *testing.T) {
+	withSites(t, 1, func(o office, c nodetest.TwoSites) {
+		damaged := o.Save(nodetest.Noise(1, nodetest.ParkedBytes), from("db"))
+		dir, _ := o.written("jan", false)
+		o.loseAllChunks()
+		copied := o.imported(dir)[damaged]
+		c.StopSite(nodetest.West)
+		east := c.Client("east")
+		require.ErrorContains(o, errOf(east.Hold(o.Ctx, damaged, "court", "order 8")), copied.String())
+		require.ErrorIs(o, errOf(east.Hold(o.Ctx, copied, "court", "order 8")), client.OneSite)
+	})
+}

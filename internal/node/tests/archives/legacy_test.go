@@ -9,6 +9,7 @@ import (
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -57,5 +58,20 @@ func TestR31_WhatNeedsLevel5IsRefusedByNameUntilTheUpgradeIsFinished(t *testing.
 		o.imported(redacted)
 		o.imported(own)
 		require.Len(o, o.all(""), 3)
+	})
+}
+
+func TestKnownBug_AR2_AnArchiveFromBelowLevel5BringsAnErasedBackupBack(t *testing.T) {
+	atLevel(t, vault.LineLevel, func(o office) {
+		id := o.patients()
+		jan := o.moved("jan")
+		o.redacted(id, "1")
+		feb := o.moved("feb")
+		var refusal error
+		o.elsewhere(func(there office) {
+			require.NoError(o, errOf(there.Erase(o.Ctx, there.received("jan", jan))))
+			_, refusal = there.tryImport(feb)
+		})
+		knowntest.Expect(o.T, refusal != nil, "no archive brings back a redacted copy of an erased backup")
 	})
 }
