@@ -49,6 +49,5 @@ Planning one source under `--daily 35 --monthly 12` took this long, in one run e
   Likewise it weighed a job against its own last dump only while the other job's dump between them was listed. Each inference now keeps what it rests on.
 
 ## What it leaves
-- A named folder that was emptied on a night when the last backup could not be read makes that backup doubtful. That protects for 30 days, and not for good.
 - Below level 5 the home checks the witnesses just before it logs an expiry, and the log checks only that some later backup could stand in.
 - None of the older `spare` functions is deleted. They decide periods and ages too, which a witness does not.

@@ -72,9 +72,16 @@ func (s *Service) rejudge(ctx context.Context, id vault.BackupID) error {
 	if err != nil {
 		return err
 	}
+	emptied, err := s.hidesEmptiedFolder(ctx, now, compared.Last)
+	if err != nil || emptied && b.Rejudged > 0 {
+		return err
+	}
 	state, release = s.Log.Snapshot()
 	intent := compared.ToMark(state, b)
 	release()
+	if emptied { // it gets any alarm, and stays misjudged
+		intent.Marks.ComparedWith = b.ComparedWith
+	}
 	intent.Date = s.Twin.OwnDate()
 	ctx, cancel := context.WithTimeout(ctx, site.CallTimeout)
 	defer cancel()

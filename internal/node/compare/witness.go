@@ -97,6 +97,19 @@ func (b *openBackup) lacksNamedFolderOf(earlier *openBackup) (bool, error) {
 	return b.lacksContents("", earlier, "")
 }
 
+// hidesEmptiedFolder reports whether b would have been refused for an emptied folder, had its line's last backup been
+// readable then. Its record must go on showing a break in the chain, or it would prove that nothing is lacking.
+func (s *Service) hidesEmptiedFolder(ctx context.Context, b *openBackup, last *catalog.Backup) (bool, error) {
+	if !b.Suspect || last == nil || !last.Line().Same(b.Line()) {
+		return false, nil
+	}
+	earlier := &openBackup{Backup: last}
+	if err := s.openTree(ctx, earlier); err != nil {
+		return false, err
+	}
+	return b.lacksNamedFolderOf(earlier)
+}
+
 func (b *openBackup) lacksContents(folder string, earlier *openBackup, itsFolder string) (bool, error) {
 	has, err := b.reader.HasContents(folder)
 	if has || err != nil {
