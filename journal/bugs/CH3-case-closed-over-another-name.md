@@ -21,7 +21,9 @@ The two kinds of namesake have the same shape, so only the names can tell them a
 
 **Cost.** More rulings, as for `/home/bob/notes.txt` on a machine with few users. A case on a name that is common but not in numbered folders reads more of each tree.
 
-**What is left.** `ward101/smith` still passes for a stranger to `ward102/smith`, unless it holds a file unchanged. The manual now states the exception.
+**Later.** `ward101/smith` passed for a stranger to `ward102/smith`. Now only a folder whose name has no letter is taken for a person's by its number alone. Beside `MRN4471/scan`, every other `scan` is a lookalike unless there are over 64. A date with a fraction of a second or a zone also passed for a person's number, and no longer does.
+
+**What is left.** `101/smith` beside `102/smith`, and a name in over 64 folders such as `snap001`, unless the file is unchanged. Such a tree has just the names and shape of two patients' `scan`, or of seventy, so no rule on names tells them apart. To drop the exception for bare numbers would close the first, at up to 64 rulings for each path of every case in a small practice. The manual states the exception, and `TestKnownBug_CH3_*` shows both.
 
 **Tests.** `TestCH3_*` in `internal/node/tests/findings`. The recorded check demanded the old rule: that `shared/1` is no lookalike of `patients/1`, nor `q/secret` of `p/secret`.
 Its shared files now have other names, its neighbours have numbers, and a new way demands that `q/secret` is shown.

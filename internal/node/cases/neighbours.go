@@ -4,6 +4,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"unicode"
 
 	"github.com/lockvault/lockvault/internal/base/lazyregexp"
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -49,7 +50,8 @@ var (
 		`(?:(?:0[1-9]|1[0-2])(?:[0-3]\d` + timeOfDay + `)?|[-_.][01]\d[-_.][0-3]\d` + timeOfDay + `)?(\D|$)`)
 )
 
-const timeOfDay = `(?:\D?[0-2]\d(?:\D?[0-5]\d){0,2}\d*)?`
+// timeOfDay may have a fraction of a second and a zone.
+const timeOfDay = `(?:\D?[0-2]\d(?:\D?[0-5]\d){0,2}\d*(?:(?:[.,]\d+)?(?:[zZ]|[+-][01]\d:?(?:00|30|45)))?)?`
 
 // numbering holds the numbers in a name that may be a person's.
 type numbering struct {
@@ -58,6 +60,8 @@ type numbering struct {
 	numbers []string
 	dated   bool
 	digits  int // of the longest
+	// worded says that the name has a letter, as "ward101" does. Its number may then be a place's as well as a person's.
+	worded bool
 }
 
 func numberingOf(name string) numbering {
@@ -66,6 +70,7 @@ func numberingOf(name string) numbering {
 		n = numbersIn(name)
 		n.dated = n.digits > 0
 	}
+	n.worded = strings.ContainsFunc(name, unicode.IsLetter)
 	return n
 }
 
@@ -110,7 +115,7 @@ func kinshipByNames(folder, other, last numbering) kinship {
 		}
 	}
 	switch {
-	case folder.isPersonal() && last.digits < min(folder.digits, other.digits):
+	case folder.isPersonal() && !folder.worded && last.digits < min(folder.digits, other.digits):
 		k.degree = stranger
 	case folder.dated && other.dated, last.isPersonal() && !folder.isPersonal() && !other.isPersonal():
 		k.degree = edition

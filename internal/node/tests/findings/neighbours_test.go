@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -20,6 +21,8 @@ func TestCH3_TheSamePersonInAFolderBesideKeepsACaseOpen(t *testing.T) {
 		"letters/4471.pdf": "scans/4471.pdf",
 		"patients/smith":   "discharged/smith",
 		"ward3/smith":      "ward4/smith",
+		"ward101/smith":    "ward102/smith",
+		"snap001/smith":    "snap002/smith",
 		"2025/smith":       "2026/smith",
 	} {
 		nodetest.InOffice(t, func(o nodetest.Office) {
@@ -38,11 +41,13 @@ func TestCH3_TheSamePersonInAFolderBesideKeepsACaseOpen(t *testing.T) {
 
 func TestCH3_OnlyANameThatEverybodyHasNeedsNoRuling(t *testing.T) {
 	for format, closes := range map[string]bool{
-		"home/user%d/notes.txt":       true,
-		"patients/44%02d/scan-1.pdf":  true,
-		"patients/44%02d/IMG_0001":    true,
-		"exports/2027-01-08T%d/smith": false,
-		"snapshots/%d/4471":           false,
+		"home/user%d/notes.txt":                       true,
+		"patients/44%02d/scan-1.pdf":                  true,
+		"patients/44%02d/IMG_0001":                    true,
+		"exports/2027-01-08T%d/smith":                 false,
+		"exports/2027-01-08T03:00:00.%03dZ/smith":     false,
+		"exports/2027-01-08T03:00:00.%03d+0100/smith": false,
+		"snapshots/%d/4471":                           false,
 	} {
 		nodetest.InOffice(t, func(o nodetest.Office) {
 			var paths []string
@@ -55,6 +60,23 @@ func TestCH3_OnlyANameThatEverybodyHasNeedsNoRuling(t *testing.T) {
 			require.Equal(o, closes, answer(o, "DSR") == nil, format)
 		})
 	}
+}
+
+func TestKnownBug_CH3_ACaseClosesOverAChangedCopyInANumberedFolder(t *testing.T) {
+	var closed bool
+	for format, folders := range map[string]int{"n/wards/1%02d/smith": 2, "n/snap%03d/smith": 70} {
+		nodetest.InOffice(t, func(o nodetest.Office) {
+			var paths []string
+			for i := range folders {
+				paths = append(paths, fmt.Sprintf(format, i))
+			}
+			c := newClinic(o, paths...)
+			c.backUp("s", "n")
+			o.Opened("DSR", c.at(paths[0]))
+			closed = answer(o, "DSR") == nil || closed
+		})
+	}
+	knowntest.Expect(t, !closed, "a case stays open while a numbered folder beside its own has the person's file")
 }
 
 func TestCH3_ACaseRefusesAPathThatStandsForAnother(t *testing.T) {
