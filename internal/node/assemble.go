@@ -283,7 +283,7 @@ func (n *node) openStorage() (err error) {
 	// A node that only follows the log gets few calls, however many backups its cell takes.
 	n.cell.Watch(rsm.Catalog, func(event []byte) {
 		if _, isNew := catalog.NewBackupIn(event); isNew {
-			n.clients.ServedInGroup()
+			n.clients.ServedInGroup(len(n.peers.Map().Cells))
 		}
 	})
 	if n.packs, err = packs.New(packs.Config{

@@ -2,6 +2,7 @@ package pace
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -51,13 +52,45 @@ func TestTheWaitBetweenTwoGroupsIsNoPause(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := NewMeter()
 		for range 2 * quietRate {
-			m.ServedInGroup()
+			m.ServedInGroup(1)
 		}
 		time.Sleep(time.Second)
 		assert.True(t, m.Busy())
 		time.Sleep(groupsEndAfter - time.Second)
 		assert.False(t, m.Busy())
 	})
+}
+
+func TestTheEndOfGroupsIsJudgedByTheirGaps(t *testing.T) {
+	const ms = time.Millisecond
+	steady := func(gap time.Duration) []time.Duration { return slices.Repeat([]time.Duration{gap}, 2*recentGaps) }
+	for name, c := range map[string]struct {
+		cells int
+		gaps  []time.Duration
+		want  time.Duration
+	}{
+		"close together":      {1, steady(20 * ms), IdleAfter},
+		"further apart":       {1, steady(110 * ms), 330 * ms},
+		"far apart":           {1, steady(700 * ms), groupsEndAfter},
+		"one was late":        {1, append(steady(20*ms), 150*ms, 20*ms), 450 * ms},
+		"only just begun":     {1, steady(20 * ms)[:3], groupsEndAfter},
+		"begun again":         {1, append(steady(20*ms), time.Hour, 20*ms), groupsEndAfter},
+		"in a site of a few":  {3, steady(20 * ms), 3 * IdleAfter},
+		"in a site of dozens": {40, steady(20 * ms), groupsEndAfter},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			m := NewMeter()
+			for _, gap := range c.gaps {
+				time.Sleep(gap)
+				for range 2 * quietRate {
+					m.ServedInGroup(c.cells)
+				}
+			}
+			began := time.Now()
+			m.AwaitIdle(t.Context(), 1, func() bool { return true })
+			assert.Equal(t, c.want, time.Since(began), name)
+		})
+	}
 }
 
 func TestAHeavyStepWaitsForAnIdleNodeButNotForGood(t *testing.T) {
