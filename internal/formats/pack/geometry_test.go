@@ -3,6 +3,7 @@ package pack
 import (
 	"bytes"
 	"encoding/hex"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -55,21 +56,47 @@ func TestEveryGeometrySparesAnyTwoShardsAndNoThird(t *testing.T) {
 	})
 }
 
+// wipe changes a shard in place, as a node does.
+func wipe(t *testing.T, raw []byte, keep refset.Slots) Wiping {
+	wiping, err := Wipe(section(raw), keep)
+	require.NoError(t, err)
+	for _, r := range wiping.Changed {
+		copy(raw[r.At:][:r.Length], wiping.Table[r.At:])
+	}
+	for _, r := range wiping.Zeros {
+		clear(raw[r.At:][:r.Length])
+	}
+	return wiping
+}
+
+func TestAWipeChangesLittleOfALongTable(t *testing.T) {
+	eachGeometry(t, func(t *testing.T, g Geometry) {
+		chunks, _ := split(slices.Repeat([]int{100}, 2000)...)
+		keep := firstSlots(len(chunks))
+		raw := g.Split(nil, testPack, keep, chunks)[0]
+		for _, slot := range []uint16{700, 0, 1999, 701} {
+			keep = keep.AndNot(refset.Slots(nil).With(slot))
+			wiping, changed := wipe(t, raw, keep), 0
+			for _, r := range wiping.Changed {
+				changed += r.Length
+			}
+			require.Less(t, changed, 100)
+			require.Equal(t, wiping.Table, raw[:len(wiping.Table)])
+			_, err := Parse(raw)
+			require.NoError(t, err)
+		}
+	})
+}
+
 func TestWipingEqualsNeverHavingStoredInEveryGeometry(t *testing.T) {
 	eachGeometry(t, func(t *testing.T, g Geometry) {
 		chunks, _ := split(100, 7001, 33, 20000)
 		keep := refset.Slots(nil).With(0).With(3)
 		want := g.Split(nil, testPack, keep, []Chunk{chunks[0], chunks[3]})
 		for index, raw := range g.Split(nil, testPack, firstSlots(len(chunks)), chunks) {
-			table, zeros, left, err := Wipe(section(raw), keep)
-			require.NoError(t, err)
-			require.Equal(t, 2, left)
-			copy(raw, table)
-			for _, r := range zeros {
-				clear(raw[r.At:][:r.Length])
-			}
+			require.Equal(t, 2, wipe(t, raw, keep).Left)
 			require.Equal(t, g.wipedVersion(), raw[0])
-			_, err = Parse(raw)
+			_, err := Parse(raw)
 			require.NoError(t, err)
 			got, rotten, err := Select(nil, section(raw), firstSlots(len(chunks)), false)
 			require.NoError(t, err)

@@ -43,6 +43,12 @@ func (w *window) read(dst []byte, at, until int) {
 
 func (w *window) holds(from, to int) bool { return from >= w.at && to <= w.at+w.filled }
 
+// TableReadBytes is about how much of a stored shard with so many slots is read for its table.
+func TableReadBytes(slots int) int {
+	const usualRunBytes = 1 << 10
+	return max(firstBytes, headerBytes+usualRunBytes+slots*Narrow.entryBytes())
+}
+
 func (w *window) table() (*Shard, int, error) {
 	var head [headerBytes]byte
 	w.read(head[:], 0, firstBytes)

@@ -36,41 +36,64 @@ func (s *Shard) unwiped() (slots refset.Slots) {
 // Range is some bytes of a stored shard.
 type Range struct{ At, Length int }
 
-// Wipe works out how to wipe all but the kept slots of a stored shard: a table to put in place of its
-// own, and the ranges to zero. The table is nil if there is nothing to do. left counts the slots that stay.
-func Wipe(from *io.SectionReader, keep refset.Slots) (table []byte, zeros []Range, left int, err error) {
+// Extend appends a range to ascending ones, or joins it to the last if no more than gap bytes lie between them.
+func Extend(ranges []Range, next Range, gap int) []Range {
+	last := len(ranges) - 1
+	if last < 0 || ranges[last].At+ranges[last].Length+gap < next.At {
+		return append(ranges, next)
+	}
+	ranges[last].Length = max(ranges[last].Length, next.At+next.Length-ranges[last].At)
+	return ranges
+}
+
+// tableGap is how many unchanged bytes of a table are written again to save a write.
+const tableGap = 1 << 10
+
+// Wiping says how to wipe some slots of a stored shard. Only Left is set if there is nothing to do.
+type Wiping struct {
+	// Table is the new table, which differs from the stored one only in the Changed ranges.
+	Table   []byte
+	Changed []Range
+	// Zeros are the ranges of the pieces that go.
+	Zeros []Range
+	// Left counts the slots that stay.
+	Left int
+}
+
+// Wipe works out how to wipe all but the kept slots of a stored shard.
+func Wipe(from *io.SectionReader, keep refset.Slots) (Wiping, error) {
 	w := windows.Get().(*window)
 	defer windows.Put(w)
 	w.from, w.at, w.filled = from, 0, 0
 	s, at, err := w.table()
 	if err != nil {
-		return nil, nil, 0, err
+		return Wiping{}, err
 	}
+	version, sum := Range{0, 1}, Range{at - sumBytes, sumBytes}
+	wiping, entries := Wiping{Changed: []Range{version}}, sum.At-len(s.entries)
 	i := 0
 	for slot := range s.Slots.All() {
 		e, size := s.entry(i)
-		switch last := len(zeros) - 1; {
+		switch {
 		case e.wiped():
 		case keep.Has(slot):
-			left++
+			wiping.Left++
 		default:
 			clear(e)
 			// Rounded up to whole pieces, so that even the length says less.
 			binary.BigEndian.PutUint32(e, wipedBit|uint32(size*s.Geometry.Data()))
-			if last >= 0 && zeros[last].At+zeros[last].Length == at {
-				zeros[last].Length += size
-			} else {
-				zeros = append(zeros, Range{at, size})
-			}
+			wiping.Changed = Extend(wiping.Changed, Range{entries + i*len(e), len(e)}, tableGap)
+			wiping.Zeros = Extend(wiping.Zeros, Range{at, size}, 0)
 		}
 		i, at = i+1, at+size
 	}
 	if int64(at) != from.Size() {
-		return nil, nil, 0, damaged("its length is not what its table says")
+		return Wiping{}, damaged("its length is not what its table says")
 	}
-	if zeros == nil {
-		return nil, nil, left, nil
+	if wiping.Zeros == nil {
+		return Wiping{Left: wiping.Left}, nil
 	}
 	s.raw[0] = s.Geometry.wipedVersion()
-	return draft{raw: s.raw}.finish(), zeros, left, nil
+	wiping.Table, wiping.Changed = draft{raw: s.raw}.finish(), Extend(wiping.Changed, sum, tableGap)
+	return wiping, nil
 }

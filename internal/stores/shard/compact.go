@@ -32,14 +32,11 @@ const (
 	Squeeze
 )
 
-// Wiping one slot takes about as long as copying wipeCost bytes.
-const wipeCost = 96 << 10
-
 // pays reports whether a segment is dead enough to be rewritten.
 func (e Effort) pays(p *plan) bool {
 	size := p.segment.size
 	dead := size - p.staying
-	return e == Squeeze || dead*3 >= size || e == Thorough && (dead*16 >= size || p.cut*wipeCost >= max(size, segmentBytes))
+	return e == Squeeze || dead*3 >= size || e == Thorough && dead*16 >= size
 }
 
 // rewriters is how many segments a compaction that someone waits for works on at once.
@@ -148,12 +145,24 @@ func (s *Store) compactPart(ctx context.Context, from, to uint64, keep Cuts, eff
 		return false, err
 	}
 	var both errgroup.Group
-	var unwiped, unfit []*plan
-	both.Go(func() (err error) { unwiped, err = s.wipeAll(ctx, wipes, keep, awaited); return err })
+	var unwiped, scattered, unfit []*plan
+	declines := func(w wipe) bool {
+		if !awaited || !w.tooScattered() {
+			return false
+		}
+		scattered = append(scattered, w.plan)
+		return true
+	}
+	both.Go(func() (err error) { unwiped, err = s.wipeAll(ctx, wipes, keep, awaited, declines); return err })
 	both.Go(func() (err error) { unfit, err = s.rewriteAsFits(ctx, rewrites, keep, awaited); return err })
 	if err = both.Wait(); err == nil || errors.Is(err, errStays) {
+		more, failed := s.rewriteAsFits(ctx, scattered, keep, awaited)
+		unfit, err = append(unfit, more...), cmp.Or(failed, err)
+	}
+	if err == nil || errors.Is(err, errStays) {
 		// What is due does not wait for room, since a wipe needs none.
-		rest, failed := s.wipeAll(ctx, slices.DeleteFunc(unfit, func(p *plan) bool { return !p.due }), keep, awaited)
+		unfit = slices.DeleteFunc(unfit, func(p *plan) bool { return !p.due })
+		rest, failed := s.wipeAll(ctx, unfit, keep, awaited, func(wipe) bool { return false })
 		if failed == nil {
 			if unfit, failed = s.rewriteAsFits(ctx, append(unwiped, rest...), keep, awaited); failed == nil && len(unfit) > 0 {
 				failed = errNoRoom
@@ -169,13 +178,16 @@ func (s *Store) compactPart(ctx context.Context, from, to uint64, keep Cuts, eff
 
 var errInterrupted = vault.Errorf(vault.Unavailable, "compaction was interrupted")
 
-// wipeAll returns the plans whose segments must be rewritten instead.
-func (s *Store) wipeAll(ctx context.Context, plans []*plan, keep Cuts, awaited bool) (rest []*plan, _ error) {
+// wipeAll returns the plans whose segments must be rewritten instead. It leaves to the caller those that it declines.
+func (s *Store) wipeAll(
+	ctx context.Context, plans []*plan, keep Cuts, awaited bool, declines func(wipe) bool,
+) (rest []*plan, _ error) {
 	for some := range slices.Chunk(plans, segmentsPerJournal) {
 		if !s.giveWay(ctx, awaited, 1+float64(len(some))/rewriters) {
 			return nil, errInterrupted
 		}
-		rest = append(rest, s.wipeSegments(some, keep)...)
+		wipes, unprepared := s.prepareWipes(some, keep)
+		rest = slices.Concat(rest, unprepared, s.wipeSegments(slices.DeleteFunc(wipes, declines)))
 	}
 	return rest, nil
 }

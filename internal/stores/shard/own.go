@@ -38,7 +38,7 @@ func (s *Store) readOwn(into *pack.Buffer, own []question) {
 	for some := range slices.Chunk(own, maxOpenFiles) {
 		reader.Close()
 		for _, q := range some {
-			reader.expect(q.key(), q.want.Slots.Len())
+			reader.expect(q.key(), q.want.Slots.Len(), false)
 		}
 		for _, q := range some {
 			raw, _ := reader.Read(q.key(), q.want.Slots, false) // it has checked all that it returns

@@ -35,15 +35,34 @@ type wipe struct {
 	garbage uint32
 }
 
-// wipeSegments returns the plans that it could not carry out, whose segments must be rewritten instead.
-func (s *Store) wipeSegments(plans []*plan, keep Cuts) (rest []*plan) {
-	var wipes []wipe
-	journal := &Wipes{}
-	for _, p := range plans {
-		if w, err := s.prepareWipe(p, keep); err != nil {
+// prepareWipes returns the wipes of some plans, and the plans whose segments must be rewritten instead.
+func (s *Store) prepareWipes(plans []*plan, keep Cuts) (wipes []wipe, rest []*plan) {
+	prepared, failures := make([]wipe, len(plans)), make([]error, len(plans))
+	var all errgroup.Group
+	all.SetLimit(rewriters)
+	for i, p := range plans {
+		all.Go(func() error {
+			prepared[i], failures[i] = s.prepareWipe(p, keep)
+			return nil
+		})
+	}
+	_ = all.Wait() // each has its own failure
+	for i, p := range plans {
+		if failures[i] != nil {
 			rest = append(rest, p)
-		} else if wipes = append(wipes, w); len(w.writes) > 0 {
-			journal.Segments = append(journal.Segments, &SegmentWipe{Number: p.segment.number, Writes: w.writes})
+		} else {
+			wipes = append(wipes, prepared[i])
+		}
+	}
+	return wipes, rest
+}
+
+// wipeSegments returns the plans that it could not carry out, whose segments must be rewritten instead.
+func (s *Store) wipeSegments(wipes []wipe) (rest []*plan) {
+	journal := &Wipes{}
+	for _, w := range wipes {
+		if len(w.writes) > 0 {
+			journal.Segments = append(journal.Segments, &SegmentWipe{Number: w.segment.number, Writes: w.writes})
 		}
 	}
 	defer s.announce(wipes)()
@@ -68,7 +87,9 @@ func (s *Store) wipeSegments(plans []*plan, keep Cuts) (rest []*plan) {
 	})
 	if err != nil {
 		s.Logger.Warn("wiping dead bytes failed, so their files are rewritten", "error", err)
-		return plans
+		for _, w := range wipes {
+			rest = append(rest, w.plan)
+		}
 	}
 	return rest
 }
@@ -99,20 +120,26 @@ func (s *Store) prepareWipe(p *plan, keep Cuts) (w wipe, err error) {
 	}
 	defer closeQuietly(file)
 	w = wipe{plan: p, live: make([]uint16, len(p.shards))}
+	for _, one := range p.shards {
+		if want, cut := keep.at(one.key, *one.from); cut && want.Due {
+			_ = file.Prefetch(int64(one.from.offset), one.from.tableBytes()) // the read reports any failure
+		}
+	}
 	for i, one := range p.shards {
 		want, cut := keep.at(one.key, *one.from)
 		if w.live[i] = one.from.live; !cut || !want.Due {
 			continue
 		}
 		start := int64(one.from.offset)
-		table, zeros, left, err := pack.Wipe(io.NewSectionReader(file, start, int64(one.from.length)), want.Slots)
+		wiping, err := pack.Wipe(io.NewSectionReader(file, start, int64(one.from.length)), want.Slots)
 		if err != nil {
 			return w, err
 		}
-		if w.live[i] = uint16(left); table != nil {
-			w.writes = append(w.writes, &Overwrite{Offset: start, Data: table})
+		w.live[i] = uint16(wiping.Left)
+		for _, r := range wiping.Changed {
+			w.writes = append(w.writes, &Overwrite{Offset: start + int64(r.At), Data: wiping.Table[r.At:][:r.Length]})
 		}
-		for _, r := range zeros {
+		for _, r := range wiping.Zeros {
 			w.writes = append(w.writes, &Overwrite{Offset: start + int64(r.At), Zeros: uint32(r.Length)})
 		}
 	}
@@ -228,6 +255,7 @@ func (s *Store) writeOver(segment *SegmentWipe) error {
 		return err
 	}
 	defer closeQuietly(file)
+	expectPages(file, segment.Writes)
 	for _, w := range segment.Writes {
 		parts := [][]byte{w.Data}
 		for left := int(w.Zeros); left > 0; left -= len(zeroBytes) {
