@@ -126,7 +126,7 @@ A node keeps shards in files of about 16 MiB, or a 256th of a disk under 4 GiB. 
 | --- | --- | --- |
 | All the time | Files that are a third dead | |
 | Within the compaction deadline | The same | In the other files, every dead chunk that did not merely expire. After an erasure or a redaction, also all that had expired by then |
-| `gc --wait`; or after a case has closed, from the next cleanup interval | Files that are a sixteenth dead, or have many small dead chunks | All other dead chunks |
+| `gc --wait`; or after a case has closed, from the next cleanup interval | Files that are a sixteenth dead, or whose dead chunks are [too scattered](waiting-for-cleanup.md) | All other dead chunks |
 | The disk has under 4 MiB of room; or it is nearly full, on `gc --wait` | Every file with dead space | |
 
 The deadline covers every chunk that an erased or redacted backup reached, from when the last backup that uses it goes. It also covers

@@ -1,0 +1,40 @@
+# What `gc --wait` waited for
+
+In [the night of real trees](night-with-cleanup.md), `gc --wait` took 2.7 s of 4.15 with the cores nearly idle.
+A trial build timed each of its steps on every node. It reclaims 14,027 chunks at each site, from 257 packs, in a store of 1.7 GB.
+
+## A sleep of over a second
+
+Compaction gives way to clients, and a node counted as busy for 1.5 s after the last backup that its log filed. That constant [was set for 1,000 nodes](cost-of-a-group.md#the-stall-was-compaction-again), whose groups come half a second apart.
+On 16 nodes they come some tens of milliseconds apart, and every node slept through the rest.
+
+The wait is now three times the longest of the last eight gaps, between 200 ms for each of the site's cells and 1.5 s. So a site of eight cells waits as before, where a mistake would start every cell at once.
+With one cell a mistake costs one step, since each step gives way again. My first form only ever raised the deadline, so the first groups' 1.5 s outlasted a short night. Its test showed that.
+
+## The whole store was copied
+
+A file was copied if it had 170 dead slots, since wiping one was [measured](compaction.md#rewriting-punching-and-zeroing) as dear as copying 96 KiB. Here a file has about 1,100, so 1,766 MB were written to remove 88.
+But dead slots lie side by side: 168,000 of them, at both sites, are 59,000 runs, and 34,000 runs of pages with 330 MB.
+
+Those very writes were replayed on the same 102 files, 64 at once, on ext4 on a shared machine. *Cold* has two files in three out of the page cache, as parity and the other site's copy are. Ranges are of two runs.
+
+| Way | Cold, s | Its CPU, s | Reads | Writes | Warm, s |
+| --- | --- | --- | --- | --- | --- |
+| Copy the files, without parsing them | 1.47 to 1.50 | 0.9 to 1.0 | 600, 1,050 MB | 2,300, 1,670 MB | 1.07 to 1.21 |
+| Write each hole | 1.19 to 1.35 | 1.7 to 1.9 | 35,600, 145 MB | 34,000, 325 MB | 0.59 |
+| Ask for all their pages first | 1.06 to 1.21 | 1.4 | 22,400, 215 MB | The same | 0.56 to 0.66 |
+| **The same, across gaps of 16 KiB** | 1.01 to 1.11 | 1.3 | 11,800, 310 MB | The same | 0.60 to 0.63 |
+| Also write across those gaps | 0.86 to 0.91 | 1.2 | The same | 18,000, 470 MB | 0.52 to 0.56 |
+| Read and write across gaps of 64 KiB | 1.25 | 1.4 | 3,100, 620 MB | 4,800, 930 MB | 0.47 |
+
+So a request costs about as much as 16 KiB, and the choice now goes by a wipe's runs of pages, once its tables have been read. A file that is a sixteenth dead is still copied, for its space.
+Counting runs from the directory would need no read. But it cannot tell tonight's holes from those of earlier nights, so an aged store would have gone back to copying.
+
+Writing across the gaps was not taken. It gains about an eighth, and puts whole pages of live chunks in flight on all six nodes of a pack at once.
+No disk that seeks was at hand. There the requests come in order and about 30 to a track, which should cost about a pass over the file.
+
+A wipe also wrote each table whole, and first to its journal: 64 MB twice. It now writes the entries that change, and the journals have 10 MB.
+
+## A trim read every table whole
+
+It did so to count the bytes that stay. For a pack that has never lacked a slot, it now fetches only the dead slots' entries and subtracts. Any other pack, or any short answer, goes the old way.
