@@ -111,6 +111,13 @@ func (b *Batcher[In, Out]) addEach(ins []In, weightOf func(i int) int) []Ticket[
 	return tickets
 }
 
+// SetBatchWeight changes that limit for the requests that come from now on.
+func (b *Batcher[In, Out]) SetBatchWeight(weight int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.limits.BatchWeight = weight
+}
+
 // enqueue starts nothing. The caller holds mu.
 func (b *Batcher[In, Out]) enqueue(in In, weight int) Ticket[In, Out] {
 	if b.queued > 0 && b.queued+weight > b.limits.QueueWeight {

@@ -84,7 +84,7 @@ func (c *Cell) write(ctx context.Context, w *spread, id vault.PackID, slots refs
 	if len(nodes) < len(shards) {
 		return nil, vault.Errorf(vault.Unavailable, "a pack needs %d nodes, and the cell has %d", len(shards), len(nodes))
 	}
-	ctx, cancel := context.WithTimeout(ctx, writeTimeout(ctx))
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	c.dataFirst(nodes[:len(shards)], w.geometry, len(shards[0]))
 	var full atomic.Bool
@@ -122,7 +122,9 @@ func (w *spread) failure(last error, full bool) error {
 }
 
 func (c *Cell) put(ctx context.Context, node vault.NodeID, request *PutRequest) error {
-	reply, err := putMethod.Call(ctx, c.peers.Node(node), request)
+	call, done := c.whileAdvancing(ctx, node, writeTimeout(ctx), &AdvanceRequest{Writes: true})
+	defer done()
+	reply, err := putMethod.Call(call, c.peers.Node(node), request)
 	if err == nil {
 		c.mu.Lock()
 		c.free[node] = max(reply.FreeBytes, 1)

@@ -14,11 +14,11 @@ const ownBytes = 7 << 20
 // FetchOwn is Cell.Fetch for just the shards of this store, which is that of the node self. They lie in the buffer.
 // It leaves out what it cannot read, and fails only if ctx ends.
 func (s *Store) FetchOwn(ctx context.Context, self vault.NodeID, into *pack.Buffer, wants []*Want) error {
-	endTurn, err := s.awaitDisk(ctx, isCritical(ctx))
+	turn, err := s.awaitDisk(ctx, isCritical(ctx))
 	if err != nil {
 		return err
 	}
-	defer endTurn()
+	defer turn.leave()
 	return fetchMerged(wants, func(stored []*Want) error {
 		var own []question
 		for _, w := range stored {
@@ -26,30 +26,38 @@ func (s *Store) FetchOwn(ctx context.Context, self vault.NodeID, into *pack.Buff
 				own = append(own, question{w, index})
 			}
 		}
-		s.readOwn(into, own)
+		s.readOwn(ctx, turn, into, own)
 		return nil
 	})
 }
 
-func (s *Store) readOwn(into *pack.Buffer, own []question) {
+func (s *Store) readOwn(ctx context.Context, turn readTurn, into *pack.Buffer, own []question) {
 	reader, size := s.NewReader(), 0
 	defer reader.Close()
 	reader.into = into
-	for some := range slices.Chunk(own, maxOpenFiles) {
-		reader.Close()
-		for _, q := range some {
-			reader.expect(q.key(), q.want.Slots.Len(), false)
+	for len(own) > 0 && size < ownBytes && ctx.Err() == nil {
+		turn.read(ctx, len(own), func(count int) {
+			size += reader.answer(own[:count], ownBytes-size)
+			own = own[count:]
+		})
+	}
+}
+
+// answer reads shards side by side until they have so many bytes, and returns their size.
+func (r *Reader) answer(questions []question, bytes int) (size int) {
+	r.makeRoom(len(questions))
+	for _, q := range questions {
+		r.expect(q.key(), q.want.Slots.Len(), false)
+	}
+	for _, q := range questions {
+		raw, _ := r.Read(q.key(), q.want.Slots, false) // it has checked all that it returns
+		shard, err := pack.ParseTable(raw)
+		if err == nil && shard.Geometry == q.want.Geometry {
+			q.want.Shards[q.index] = shard
 		}
-		for _, q := range some {
-			raw, _ := reader.Read(q.key(), q.want.Slots, false) // it has checked all that it returns
-			shard, err := pack.ParseTable(raw)
-			if err == nil && shard.Geometry == q.want.Geometry {
-				q.want.Shards[q.index] = shard
-			}
-			size += len(raw)
-			if size >= ownBytes {
-				return
-			}
+		if size += len(raw); size >= bytes {
+			break
 		}
 	}
+	return size
 }

@@ -4,11 +4,20 @@ import (
 	"context"
 	"time"
 
+	"github.com/lockvault/lockvault/internal/base/pace"
+	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/protocol/site"
+	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
-// LongestWrite is how long a patient writer waits for a pack's shards.
-const LongestWrite = 2 * time.Minute
+const (
+	// LongestWrite is how long a patient writer waits for a shard of a node that does not say why it is late.
+	LongestWrite = 2 * time.Minute
+	// LongestQueue is how long anybody waits for a disk that advances.
+	LongestQueue = 30 * time.Minute
+)
+
+var advanceMethod = wire.NewMethod[AdvanceRequest, AdvanceReply]("shard.advance", vault.RoleNode, wire.AnyStage|wire.Lent)
 
 type patientKey struct{}
 
@@ -22,4 +31,40 @@ func writeTimeout(ctx context.Context) time.Duration {
 		return LongestWrite
 	}
 	return site.CallTimeout
+}
+
+// whileAdvancing returns the context of a call that waits for a node's disk. A call that is given up leaves work done in
+// vain, and its repeat joins the same queue. So once the patience is over, it goes on for as long as the disk advances.
+func (c *Cell) whileAdvancing(
+	ctx context.Context, node vault.NodeID, patience time.Duration, question *AdvanceRequest,
+) (_ context.Context, done func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	late := time.AfterFunc(patience, func() {
+		began := time.Now()
+		for time.Since(began) < LongestQueue && c.advances(ctx, node, question) && pace.Sleep(ctx, site.CallTimeout) {
+		}
+		cancel(context.DeadlineExceeded)
+	})
+	return ctx, func() {
+		late.Stop()
+		cancel(nil)
+	}
+}
+
+func (c *Cell) advances(ctx context.Context, node vault.NodeID, question *AdvanceRequest) bool {
+	if c.peers.Map().Level() < vault.ProofLevel {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, site.ElectionPatience)
+	defer cancel()
+	reply, err := advanceMethod.Call(ctx, c.peers.Node(node), question)
+	return err == nil && reply.Advances
+}
+
+func (s *Store) serveAdvance(_ context.Context, _ *vault.Identity, request *AdvanceRequest) (*AdvanceReply, error) {
+	work := &s.diskReads
+	if request.Writes {
+		work = &s.diskWrites
+	}
+	return &AdvanceReply{Advances: work.Advances(site.CallTimeout)}, nil
 }

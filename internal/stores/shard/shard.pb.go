@@ -145,6 +145,97 @@ func (x *PutReply) GetFreeBytes() int64 {
 	return 0
 }
 
+// AdvanceRequest asks a node that is late with a shard whether its disk is only busy (level 5).
+type AdvanceRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It asks about writes, and not about reads.
+	Writes        bool `protobuf:"varint,1,opt,name=writes,proto3" json:"writes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdvanceRequest) Reset() {
+	*x = AdvanceRequest{}
+	mi := &file_internal_stores_shard_shard_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdvanceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdvanceRequest) ProtoMessage() {}
+
+func (x *AdvanceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_stores_shard_shard_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdvanceRequest.ProtoReflect.Descriptor instead.
+func (*AdvanceRequest) Descriptor() ([]byte, []int) {
+	return file_internal_stores_shard_shard_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *AdvanceRequest) GetWrites() bool {
+	if x != nil {
+		return x.Writes
+	}
+	return false
+}
+
+type AdvanceReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The disk has lately finished such work, and is stuck on none.
+	Advances      bool `protobuf:"varint,1,opt,name=advances,proto3" json:"advances,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdvanceReply) Reset() {
+	*x = AdvanceReply{}
+	mi := &file_internal_stores_shard_shard_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdvanceReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdvanceReply) ProtoMessage() {}
+
+func (x *AdvanceReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_stores_shard_shard_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdvanceReply.ProtoReflect.Descriptor instead.
+func (*AdvanceReply) Descriptor() ([]byte, []int) {
+	return file_internal_stores_shard_shard_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *AdvanceReply) GetAdvances() bool {
+	if x != nil {
+		return x.Advances
+	}
+	return false
+}
+
 type RoomRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// It asks about puts with `widened` instead (level 3).
@@ -155,7 +246,7 @@ type RoomRequest struct {
 
 func (x *RoomRequest) Reset() {
 	*x = RoomRequest{}
-	mi := &file_internal_stores_shard_shard_proto_msgTypes[2]
+	mi := &file_internal_stores_shard_shard_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -167,7 +258,7 @@ func (x *RoomRequest) String() string {
 func (*RoomRequest) ProtoMessage() {}
 
 func (x *RoomRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_stores_shard_shard_proto_msgTypes[2]
+	mi := &file_internal_stores_shard_shard_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -180,7 +271,7 @@ func (x *RoomRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomRequest.ProtoReflect.Descriptor instead.
 func (*RoomRequest) Descriptor() ([]byte, []int) {
-	return file_internal_stores_shard_shard_proto_rawDescGZIP(), []int{2}
+	return file_internal_stores_shard_shard_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RoomRequest) GetWidened() bool {
@@ -200,7 +291,7 @@ type RoomReply struct {
 
 func (x *RoomReply) Reset() {
 	*x = RoomReply{}
-	mi := &file_internal_stores_shard_shard_proto_msgTypes[3]
+	mi := &file_internal_stores_shard_shard_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -212,7 +303,7 @@ func (x *RoomReply) String() string {
 func (*RoomReply) ProtoMessage() {}
 
 func (x *RoomReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_stores_shard_shard_proto_msgTypes[3]
+	mi := &file_internal_stores_shard_shard_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -225,7 +316,7 @@ func (x *RoomReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomReply.ProtoReflect.Descriptor instead.
 func (*RoomReply) Descriptor() ([]byte, []int) {
-	return file_internal_stores_shard_shard_proto_rawDescGZIP(), []int{3}
+	return file_internal_stores_shard_shard_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RoomReply) GetForCopies() int64 {
@@ -238,7 +329,7 @@ func (x *RoomReply) GetForCopies() int64 {
 type GetRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Gets  []*Get                 `protobuf:"bytes,1,rep,name=gets,proto3" json:"gets,omitempty"`
-	// Takes no turn behind other reads.
+	// Takes no turn behind reads that are not critical.
 	Critical      bool `protobuf:"varint,2,opt,name=critical,proto3" json:"critical,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -246,7 +337,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_internal_stores_shard_shard_proto_msgTypes[4]
+	mi := &file_internal_stores_shard_shard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -258,7 +349,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_stores_shard_shard_proto_msgTypes[4]
+	mi := &file_internal_stores_shard_shard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -271,7 +362,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_internal_stores_shard_shard_proto_rawDescGZIP(), []int{4}
+	return file_internal_stores_shard_shard_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetRequest) GetGets() []*Get {
@@ -302,7 +393,7 @@ type Get struct {
 
 func (x *Get) Reset() {
 	*x = Get{}
-	mi := &file_internal_stores_shard_shard_proto_msgTypes[5]
+	mi := &file_internal_stores_shard_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -314,7 +405,7 @@ func (x *Get) String() string {
 func (*Get) ProtoMessage() {}
 
 func (x *Get) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_stores_shard_shard_proto_msgTypes[5]
+	mi := &file_internal_stores_shard_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -327,7 +418,7 @@ func (x *Get) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Get.ProtoReflect.Descriptor instead.
 func (*Get) Descriptor() ([]byte, []int) {
-	return file_internal_stores_shard_shard_proto_rawDescGZIP(), []int{5}
+	return file_internal_stores_shard_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Get) GetPack() []byte {
@@ -370,7 +461,7 @@ type GetReply struct {
 
 func (x *GetReply) Reset() {
 	*x = GetReply{}
-	mi := &file_internal_stores_shard_shard_proto_msgTypes[6]
+	mi := &file_internal_stores_shard_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -382,7 +473,7 @@ func (x *GetReply) String() string {
 func (*GetReply) ProtoMessage() {}
 
 func (x *GetReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_stores_shard_shard_proto_msgTypes[6]
+	mi := &file_internal_stores_shard_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -395,7 +486,7 @@ func (x *GetReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReply.ProtoReflect.Descriptor instead.
 func (*GetReply) Descriptor() ([]byte, []int) {
-	return file_internal_stores_shard_shard_proto_rawDescGZIP(), []int{6}
+	return file_internal_stores_shard_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetReply) GetShards() [][]byte {
@@ -422,7 +513,7 @@ type Wipes struct {
 
 func (x *Wipes) Reset() {
 	*x = Wipes{}
-	mi := &file_internal_stores_shard_shard_proto_msgTypes[7]
+	mi := &file_internal_stores_shard_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -434,7 +525,7 @@ func (x *Wipes) String() string {
 func (*Wipes) ProtoMessage() {}
 
 func (x *Wipes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_stores_shard_shard_proto_msgTypes[7]
+	mi := &file_internal_stores_shard_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -447,7 +538,7 @@ func (x *Wipes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wipes.ProtoReflect.Descriptor instead.
 func (*Wipes) Descriptor() ([]byte, []int) {
-	return file_internal_stores_shard_shard_proto_rawDescGZIP(), []int{7}
+	return file_internal_stores_shard_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Wipes) GetSegments() []*SegmentWipe {
@@ -467,7 +558,7 @@ type SegmentWipe struct {
 
 func (x *SegmentWipe) Reset() {
 	*x = SegmentWipe{}
-	mi := &file_internal_stores_shard_shard_proto_msgTypes[8]
+	mi := &file_internal_stores_shard_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -479,7 +570,7 @@ func (x *SegmentWipe) String() string {
 func (*SegmentWipe) ProtoMessage() {}
 
 func (x *SegmentWipe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_stores_shard_shard_proto_msgTypes[8]
+	mi := &file_internal_stores_shard_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -492,7 +583,7 @@ func (x *SegmentWipe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentWipe.ProtoReflect.Descriptor instead.
 func (*SegmentWipe) Descriptor() ([]byte, []int) {
-	return file_internal_stores_shard_shard_proto_rawDescGZIP(), []int{8}
+	return file_internal_stores_shard_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SegmentWipe) GetNumber() uint64 {
@@ -521,7 +612,7 @@ type Overwrite struct {
 
 func (x *Overwrite) Reset() {
 	*x = Overwrite{}
-	mi := &file_internal_stores_shard_shard_proto_msgTypes[9]
+	mi := &file_internal_stores_shard_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -533,7 +624,7 @@ func (x *Overwrite) String() string {
 func (*Overwrite) ProtoMessage() {}
 
 func (x *Overwrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_stores_shard_shard_proto_msgTypes[9]
+	mi := &file_internal_stores_shard_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -546,7 +637,7 @@ func (x *Overwrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overwrite.ProtoReflect.Descriptor instead.
 func (*Overwrite) Descriptor() ([]byte, []int) {
-	return file_internal_stores_shard_shard_proto_rawDescGZIP(), []int{9}
+	return file_internal_stores_shard_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Overwrite) GetOffset() int64 {
@@ -585,6 +676,10 @@ const file_internal_stores_shard_shard_proto_rawDesc = "" +
 	"\bPutReply\x12\x1d\n" +
 	"\n" +
 	"free_bytes\x18\x01 \x01(\x03R\tfreeBytes\"(\n" +
+	"\x0eAdvanceRequest\x12\x16\n" +
+	"\x06writes\x18\x01 \x01(\bR\x06writes\"*\n" +
+	"\fAdvanceReply\x12\x1a\n" +
+	"\badvances\x18\x01 \x01(\bR\badvances\"(\n" +
 	"\vRoomRequest\x12\x19\n" +
 	"\awidened\x18\x98\a \x01(\bR\awidened\"*\n" +
 	"\tRoomReply\x12\x1d\n" +
@@ -624,28 +719,30 @@ func file_internal_stores_shard_shard_proto_rawDescGZIP() []byte {
 	return file_internal_stores_shard_shard_proto_rawDescData
 }
 
-var file_internal_stores_shard_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_stores_shard_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_stores_shard_shard_proto_goTypes = []any{
-	(*PutRequest)(nil),  // 0: lockvault.shard.PutRequest
-	(*PutReply)(nil),    // 1: lockvault.shard.PutReply
-	(*RoomRequest)(nil), // 2: lockvault.shard.RoomRequest
-	(*RoomReply)(nil),   // 3: lockvault.shard.RoomReply
-	(*GetRequest)(nil),  // 4: lockvault.shard.GetRequest
-	(*Get)(nil),         // 5: lockvault.shard.Get
-	(*GetReply)(nil),    // 6: lockvault.shard.GetReply
-	(*Wipes)(nil),       // 7: lockvault.shard.Wipes
-	(*SegmentWipe)(nil), // 8: lockvault.shard.SegmentWipe
-	(*Overwrite)(nil),   // 9: lockvault.shard.Overwrite
+	(*PutRequest)(nil),     // 0: lockvault.shard.PutRequest
+	(*PutReply)(nil),       // 1: lockvault.shard.PutReply
+	(*AdvanceRequest)(nil), // 2: lockvault.shard.AdvanceRequest
+	(*AdvanceReply)(nil),   // 3: lockvault.shard.AdvanceReply
+	(*RoomRequest)(nil),    // 4: lockvault.shard.RoomRequest
+	(*RoomReply)(nil),      // 5: lockvault.shard.RoomReply
+	(*GetRequest)(nil),     // 6: lockvault.shard.GetRequest
+	(*Get)(nil),            // 7: lockvault.shard.Get
+	(*GetReply)(nil),       // 8: lockvault.shard.GetReply
+	(*Wipes)(nil),          // 9: lockvault.shard.Wipes
+	(*SegmentWipe)(nil),    // 10: lockvault.shard.SegmentWipe
+	(*Overwrite)(nil),      // 11: lockvault.shard.Overwrite
 }
 var file_internal_stores_shard_shard_proto_depIdxs = []int32{
-	5, // 0: lockvault.shard.GetRequest.gets:type_name -> lockvault.shard.Get
-	8, // 1: lockvault.shard.Wipes.segments:type_name -> lockvault.shard.SegmentWipe
-	9, // 2: lockvault.shard.SegmentWipe.writes:type_name -> lockvault.shard.Overwrite
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	7,  // 0: lockvault.shard.GetRequest.gets:type_name -> lockvault.shard.Get
+	10, // 1: lockvault.shard.Wipes.segments:type_name -> lockvault.shard.SegmentWipe
+	11, // 2: lockvault.shard.SegmentWipe.writes:type_name -> lockvault.shard.Overwrite
+	3,  // [3:3] is the sub-list for method output_type
+	3,  // [3:3] is the sub-list for method input_type
+	3,  // [3:3] is the sub-list for extension type_name
+	3,  // [3:3] is the sub-list for extension extendee
+	0,  // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_stores_shard_shard_proto_init() }
@@ -659,7 +756,7 @@ func file_internal_stores_shard_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_stores_shard_shard_proto_rawDesc), len(file_internal_stores_shard_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
