@@ -115,7 +115,7 @@ func (n *node) openCell() (err error) {
 	n.clients = pace.NewMeter()
 	n.cell, err = n.host.Rig.OpenCell(cell.Config{
 		Peers: n.peers, Server: n.server, FS: n.host.FS, Dir: n.dir("cell"), Logger: n.logger,
-		WatchDisk:          n.peers.WatchDisk,
+		WatchDisk:          n.watchLogWrite,
 		Stolen:             n.stolen,
 		ForceFromSurvivors: n.config.ForceFromSurvivors,
 		MayAbandon:         func(ctx context.Context) error { return n.rebuild.TwinComplete(ctx) },
@@ -289,7 +289,7 @@ func (n *node) openStorage() (err error) {
 	if n.packs, err = packs.New(packs.Config{
 		Peers: n.gated, Lenders: n.peers, Dial: n.peers.Dial, Server: n.server, Log: n.cell, FS: n.host.FS, Dir: n.dir("shards"), Clock: &n.clock, Logger: n.logger,
 		Capacity: int64(n.config.Capacity), Whole: n.rebuild.Whole, Reindex: n.index.Restore, Clients: n.clients, Stop: n.abandon,
-		Running: n.rebuild.Running, Level: n.level.Reached,
+		Running: n.rebuild.Running, Level: n.level.Reached, Urgent: &n.urgentWrites,
 	}); err != nil {
 		return err
 	}
@@ -312,7 +312,7 @@ func (n *node) openStorage() (err error) {
 	n.start(n.index.Run)
 	n.start(n.keys.Run)
 	n.jobs = append(n.jobs, n.repair.Run)
-	n.reporters = append(n.reporters, n.index.Report, n.repair.Report, n.keys.Report)
+	n.reporters = append(n.reporters, n.index.Report, n.packs.Report, n.repair.Report, n.keys.Report)
 	return nil
 }
 

@@ -97,6 +97,7 @@ func awaitPulse(dir string, pulse func()) error {
 
 // pulse writes in place, which a full disk allows.
 func (n *node) pulse(dir string) error {
+	defer n.urgentWrites.Begin()()
 	file, err := n.host.FS.OpenReadWrite(filepath.Join(dir, pulseFile), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err

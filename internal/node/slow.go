@@ -74,3 +74,12 @@ func (n *node) turnsAway(from *vault.Identity, method wire.Spec) bool {
 	// The twin knows of it too. Other cells do not, and find out by being refused.
 	return method.Is(wire.AnyMember) && n.peers.Map().Node(from.Node).GetCell() != n.peers.Self().Cell
 }
+
+// watchLogWrite times a write to the log, and has shards give way to it.
+func (n *node) watchLogWrite() (done func()) {
+	timed, urgent := n.peers.WatchDisk(), n.urgentWrites.Begin()
+	return func() {
+		urgent()
+		timed()
+	}
+}

@@ -1,6 +1,6 @@
 # P23: On slow disks, many backups at once finished nothing
 
-Partly fixed. Backups finish on disks of 0.55 MB/s. On slower ones the cell's log itself can be held up for too long.
+Fixed for crowds, which no longer fail on disks of 0.1 MB/s. [Busy disks](../busy-disks.md) has the last fix, and this page the earlier ones. Backups still fail if the log's own sync takes over 20 s.
 
 **Who found it.** A tester, on throttled disks. A developer reproduced it on real processes.
 
@@ -24,7 +24,7 @@ Small packs, groups of small backups and redactions do not wait. Nothing changes
 
 Each is one run. An emptied site copies from its twin on such disks, by the first rule, at about a third of their speed.
 
-**Still open.** At 0.3 MB/s, one group of 8 MB of shards held the log's sync up for over 20 seconds. The cell lost its leader, and backups exited 5.
+**What that left.** At 0.3 MB/s, one group of 8 MB of shards held the log's sync up for over 20 seconds. The cell lost its leader, and backups exited 5.
 
 **Tried.** A random rest after each slow pack did not help there. A cure must bound a group by the time that it takes, from the first one on, or keep the log on another disk.
 
@@ -54,7 +54,7 @@ No backup then failed for want of a leader. All 21 failed because their packs ti
 
 **Longer deadlines were tried too.** The nodes' limits for an election, a call, a key and a pack were made ten times as long. With syncs of 30 s the simulated backup still failed, now because a node could not confirm with its cell which credentials are revoked. That check guards revocations, so it was left alone. A cure must keep the log's syncs short, and cannot just outwait them.
 
-**Tests.** `TestBackupsFinishOnDisksThatCannotTakeThemAllAtOnce`, `TestTheWindowNarrowsOnlyAfterATimeoutAndWidensAgain` and `TestAPutThatWasGivenUpInTheQueueIsNotWrittenUnlessItIsARepair`.
+**Tests.** `TestP23_ACrowdOfWritesNeitherHoldsUpTheLogNorTimesOut`, `TestDisksThatAreFastOrOnlyLateSoonTakeAGroupInOneStep`, `TestADiskThatHangsIsNotWaitedFor`, `TestBackupsFinishOnDisksThatCannotTakeThemAllAtOnce`, `TestTheWindowNarrowsOnlyAfterATimeoutAndWidensAgain` and `TestAPutThatWasGivenUpInTheQueueIsNotWrittenUnlessItIsARepair`.
 `TestKnownBug_P23_NoBackupFinishesIfEachSyncOfTheLogTakesHalfAMinute` shows that slowness alone can still fail a backup.
 
 **Cost.** One field between nodes, which earlier versions ignore. After a stall, a node's large packs take a few rounds to reach full speed again. Where most disks of a cell hang, a backup may give up three minutes later than before.

@@ -64,6 +64,8 @@ type newPack struct {
 	sum      uint32
 	// patient gives its storing more time: see window.
 	patient bool
+	// sentAhead has the lengths of the first chunks, which the other site has already.
+	sentAhead []uint32
 
 	done   chan struct{}
 	cycles vault.Cycles
@@ -210,11 +212,13 @@ func (s *Service) flushInTurn(p *newPack) {
 		s.flush(p)
 		return
 	}
-	p.err = s.window.run(s.life, func(patient bool) (err error) {
-		p.patient, p.geometry = patient, s.chooseGeometry(p)
-		p.cycles, err = s.storeTwice(p)
-		return err
-	})
+	if p.err = s.sendAhead(p); p.err == nil {
+		p.err = s.window.run(s.life, func(patient bool) (err error) {
+			p.patient, p.geometry = patient, s.chooseGeometry(p)
+			p.cycles, err = s.storeTwice(p)
+			return err
+		})
+	}
 	s.finish(p)
 }
 

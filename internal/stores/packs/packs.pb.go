@@ -35,8 +35,10 @@ type StoreRequest struct {
 	// The sender's packs have been too slow even one at a time, so this one's shards get shard.LongestWrite.
 	Patient bool `protobuf:"varint,250,opt,name=patient,proto3" json:"patient,omitempty"`
 	// The geometry, which the sender chooses so that both sites code alike. Zeros stand for 4+2.
-	DataShards    uint32 `protobuf:"varint,410,opt,name=data_shards,json=dataShards,proto3" json:"data_shards,omitempty"`
-	ParityShards  uint32 `protobuf:"varint,411,opt,name=parity_shards,json=parityShards,proto3" json:"parity_shards,omitempty"`
+	DataShards   uint32 `protobuf:"varint,410,opt,name=data_shards,json=dataShards,proto3" json:"data_shards,omitempty"`
+	ParityShards uint32 `protobuf:"varint,411,opt,name=parity_shards,json=parityShards,proto3" json:"parity_shards,omitempty"`
+	// The lengths of the first chunks, which have gone ahead in pieces and are not in sealed (level 5).
+	SentAhead     []uint32 `protobuf:"varint,11500,rep,packed,name=sent_ahead,json=sentAhead,proto3" json:"sent_ahead,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -125,6 +127,13 @@ func (x *StoreRequest) GetParityShards() uint32 {
 		return x.ParityShards
 	}
 	return 0
+}
+
+func (x *StoreRequest) GetSentAhead() []uint32 {
+	if x != nil {
+		return x.SentAhead
+	}
+	return nil
 }
 
 type StoreReply struct {
@@ -577,7 +586,7 @@ var File_internal_stores_packs_packs_proto protoreflect.FileDescriptor
 
 const file_internal_stores_packs_packs_proto_rawDesc = "" +
 	"\n" +
-	"!internal/stores/packs/packs.proto\x12\x0flockvault.packs\"\xd5\x01\n" +
+	"!internal/stores/packs/packs.proto\x12\x0flockvault.packs\"\xf5\x01\n" +
 	"\fStoreRequest\x12\x12\n" +
 	"\x04pack\x18\x01 \x01(\fR\x04pack\x12\x10\n" +
 	"\x03ids\x18\x02 \x01(\fR\x03ids\x12\x16\n" +
@@ -587,7 +596,9 @@ const file_internal_stores_packs_packs_proto_rawDesc = "" +
 	"\apatient\x18\xfa\x01 \x01(\bR\apatient\x12 \n" +
 	"\vdata_shards\x18\x9a\x03 \x01(\rR\n" +
 	"dataShards\x12$\n" +
-	"\rparity_shards\x18\x9b\x03 \x01(\rR\fparityShards\"^\n" +
+	"\rparity_shards\x18\x9b\x03 \x01(\rR\fparityShards\x12\x1e\n" +
+	"\n" +
+	"sent_ahead\x18\xecY \x03(\rR\tsentAhead\"^\n" +
 	"\n" +
 	"StoreReply\x12\x14\n" +
 	"\x05cycle\x18\x01 \x01(\x04R\x05cycle\x12\x1d\n" +

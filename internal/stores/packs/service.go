@@ -25,6 +25,7 @@ import (
 	"github.com/lockvault/lockvault/internal/log/rsm"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
+	"github.com/lockvault/lockvault/internal/stores/crossing"
 	"github.com/lockvault/lockvault/internal/stores/shard"
 )
 
@@ -48,8 +49,9 @@ type Config struct {
 	Capacity int64
 	// Stop, if set, gets an error after which the process must start again.
 	Stop func(error)
-	// Level is as in shard.StoreConfig.
-	Level func() vault.Level
+	// Urgent and Level are as in shard.StoreConfig.
+	Urgent *pace.UnderWay
+	Level  func() vault.Level
 	// Whole reports whether the directory is known to list every pack of the twin's. Nil means always.
 	Whole func() bool
 	// Running, if set, reports whether enough of a cell's nodes answer at both sites.
@@ -70,6 +72,7 @@ type Service struct {
 
 	shared             sharing
 	window             window
+	crossing           *crossing.Service
 	sending, receiving *semaphore.Weighted
 	pulling            *semaphore.Weighted
 	pulls              pace.Turns // by pack
@@ -98,12 +101,13 @@ func New(config Config) (*Service, error) {
 	var err error
 	s.store, err = shard.OpenStore(shard.StoreConfig{
 		FS: config.FS, Dir: config.Dir, Logger: config.Logger, Capacity: config.Capacity, OnDamage: s.noteDamage, Clients: s.clients, Stop: config.Stop,
-		Level: config.Level,
+		Level: config.Level, Urgent: config.Urgent,
 	})
 	if err != nil {
 		return nil, err
 	}
 	s.life, s.stop = context.WithCancel(context.Background())
+	s.crossing = crossing.New(config.Peers, config.Server)
 	s.store.Serve(config.Server)
 	s.store.ServePolls(config.Server, config.Log.Tip)
 	storeMethod.Borrow(config.Server, s.serveStore)

@@ -16,7 +16,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
-	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -40,7 +39,7 @@ func queued(disk vfs.FS, each *atomic.Int64) vfs.FS {
 	}))
 }
 
-func TestKnownBug_LI9_ACrowdOfRestoresOnBusyDisksFails(t *testing.T) {
+func TestLI9_BusyDisksOnlySlowACrowdOfRestores(t *testing.T) {
 	const servers = 64
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
@@ -62,6 +61,6 @@ func TestKnownBug_LI9_ACrowdOfRestoresOnBusyDisksFails(t *testing.T) {
 		err := all.run(c, func(ctx context.Context, machine *client.Client, i int) error {
 			return machine.WriteFile(ctx, io.Discard, ids[i], "data", client.ReadOptions{})
 		})
-		knowntest.Expect(t, err == nil, fmt.Sprint("busy disks only slow restores: ", err))
+		require.NoError(t, err)
 	})
 }

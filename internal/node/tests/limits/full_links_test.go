@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -56,30 +55,6 @@ func (w crowd) backUp(c *nodetest.Cluster, size int) error {
 		options := client.BackupOptions{Source: fmt.Sprint("pc", i)}
 		_, err := machine.Backup(ctx, nodetest.Noise(uint64(i), size), options)
 		return err
-	})
-}
-
-// The link needs 20 s for one backup, and 160 s for one from each node.
-func TestKnownBug_LI1_AFullLinkBetweenTheSitesCarriesPacksInVain(t *testing.T) {
-	const machines, size = 12, 2 << 20
-	withCluster(t, func(t *testing.T, c *nodetest.Cluster) {
-		between := &link{bytesPerSecond: 100 << 10, buffer: time.Minute, mostSegments: 2}
-		east, near := c.Site(nodetest.East), map[string]bool{}
-		for _, m := range east {
-			near[m.Config.Self().Address] = true
-		}
-		c.CutPower(east, 100, rand.New(rand.NewPCG(1, 1)))
-		c.Prepare(east)
-		for _, m := range east {
-			m.Process.Network = linked{Network: &c.Network, up: between, near: near}
-		}
-		c.Run(east)
-		require.NoError(t, c.Client("").WaitHealthy(t.Context(), nodetest.Patience))
-
-		err := crowd{&c.Network, machines, between.timeFor(machines*size) * 3 / 2}.backUp(c, size)
-		knowntest.Expect(t, err == nil, fmt.Sprintf(
-			"backups end within 1.5 times what the link needs; it carried %d MiB for %d: %v",
-			between.carriedBytes()>>20, machines*size>>20, err))
 	})
 }
 

@@ -74,7 +74,7 @@ func TestBackupsFinishOnDisksThatCannotTakeThemAllAtOnce(t *testing.T) {
 	})
 }
 
-// On a disk of 0.3 MB/s, the log's sync waits that long behind one group of shards.
+// Shards no longer make a sync so slow, but a failing disk or another program on it can.
 func TestKnownBug_P23_NoBackupFinishesIfEachSyncOfTheLogTakesHalfAMinute(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

@@ -1,0 +1,43 @@
+# Busy disks
+
+## The problem
+
+A node's log shares its disk with the shards, and a disk serves its queue in order. One group of 8 MB of shards, or 128 reads, held a sync of the log for over 20 s on a slow disk.
+The cell then lost its leader, nodes ended themselves as hung, and the shards' own 20 s ran out ([P23](bugs/P23-slow-disks-finished-nothing.md), [LI9](bugs/LI9-restores-fail-on-busy-disks.md)).
+P23's page has three earlier tries. Each mended one of these, and failed by another.
+
+## The design
+
+1. **Steps.** Shards are read and written in steps, and `pace.Window` gives the disk no more of them than it finishes in about a second. A fast disk takes a whole group in one step, as before.
+2. **The log goes first.** After a step of over 0.1 s, the next waits for a write of the log or a pulse that is late, for 5 s at most. A sync is several requests in a row, and only the first now meets a queue.
+3. **No deadline while the disk advances.** A caller whose shard is 20 s late asks its holder whether the disk has finished such work in that time, and is stuck on none. If so, it waits on, for up to half an hour. A disk that hangs is given up as soon as before.
+
+The pulse keeps its 40 s. Excusing it while other work ends was rejected: cached reads end on a hung disk too, and the keys may be on another.
+
+## Telling a late disk from a slow one
+
+The first steps were undone because they never grew on a disk whose every sync takes a second. Now, if even the least window is late, its time counts as the disk's own delay.
+
+| Wrong guess | How it showed | Now |
+| --- | --- | --- |
+| Shrink and grow in proportion | With syncs of 1.5 s, three shards of 2 MiB took 18 syncs, and the window was still short | A second late round cuts it to a quarter. It quadruples while the time does not grow with it |
+| A late round at the least window shows the delay | Eight reads that had been let in earlier were still running, so their queue was taken for the disk's. The log waited 5 s | Only a round that kept within the window counts |
+| The delay corrects itself | A full window hides that the disk has recovered | Such a window is cut once in 32 rounds |
+| Each of several requests may take its share of the window | They come one by one, and took 16, 8, 5 and 4 of 16 | None takes more than is left |
+
+Reads of under 0.5 ms each come from memory, and do not widen the window. Otherwise a storm's first, cached reads would open it for the rest.
+
+## Figures
+
+Each is one run of real processes on busy cores, with ext4 on loop devices that `qemu-storage-daemon` throttled.
+
+| Disks and load | Before | After |
+| --- | --- | --- |
+| 2 requests a second, 32 restores | 6 exited 5, and the rest took 92 s | All were right after 142 s |
+| 0.1 MB/s, 30 backups of 4 MiB | All exited 5 within 176 s, and nodes ended themselves | None failed, and `status` stayed healthy. 6 were saved after 560 s |
+
+## What is left
+
+- Rewrites of compaction are not stepped. They give way to clients already.
+- A disk that turns slow holds the log up for one group, before its window knows.
+- If the disk needs over 20 s for the log's own sync, backups still fail.
