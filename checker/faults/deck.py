@@ -27,7 +27,8 @@ STOPS = "terminate_in_turn terminate_many".split()
 LONG = "long_cut long_pause".split()
 MOUNTS = """up_to_headroom fill_two fill_many fill_many_and_restart
     mount_missing_two mount_missing_many mount_empty_disks""".split()
-NETWORK_MILD = "net_one_node net_one_link net_two_from_twin net_leader_from_twin net_node_from_clients".split()
+NETWORK_MILD = """net_one_node net_one_link net_two_from_twin net_leader_from_twin net_node_from_clients
+    net_full_link""".split()
 NETWORK = """net_cell_from_cell_0 net_cell_from_site net_cell_alone net_split_cell net_cell_from_twin net_one_way
     net_lossy net_large_packets net_site_from_clients net_random""".split()
 NETWORK_AND_KILLS = "net_split_and_kill net_cell_0_and_kill".split()

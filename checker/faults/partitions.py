@@ -1,4 +1,4 @@
-"""Faults for --network: packets are lost between chosen nodes."""
+"""Faults for --network: packets are lost or queued between chosen nodes."""
 import contextlib
 import time
 from collections.abc import Iterator
@@ -110,6 +110,16 @@ def net_lossy(f: Fault) -> None:
 
 def net_large_packets(f: Fault) -> None:
     sever(f, f.everyone, alone(f, f.rng.choice((f.members[:1], f.at(f.site)))), match="ip length > 1400")
+
+
+def net_full_link(f: Fault) -> None:
+    """The link between the sites becomes too thin for the load. No node is harmed, so no client may see an error."""
+    kbit, buffer_ms = f.rng.choice((4_000, 10_000, 20_000)), f.rng.choice((50, 200))
+    with f.stage.locks["network"]:
+        began = now()
+        with network.narrowed((f.at(f.site), f.at(other(f.site))), kbit, buffer_ms) as carried:
+            time.sleep(f.rng.choice((20, 45, 90)))
+        f.run.record.note("narrowed", t0=began, fault=f.name, kbit=kbit, buffer_ms=buffer_ms, carried=carried)
 
 
 def net_random(f: Fault) -> None:

@@ -29,6 +29,8 @@ def kind_of_stall(e: Event, faults: list[Event], backups: list[Event]) -> str | 
     names = " ".join(f["name"] for f in faults)
     if not faults:
         return "stall-without-fault"
+    if "net_full_link" in names:  # it costs time, in proportion to the bytes that wait
+        return None
     if all(f["mild"] for f in faults):
         if "net_" in names:
             return "stall-on-broken-link"
