@@ -30,7 +30,9 @@ func (d device) fill(w *pace.Window, steps int) (took time.Duration, last pace.R
 	return took, last
 }
 
-var limits = pace.WindowLimits{Least: 1 << 10, First: 1 << 16, Rested: 1 << 18, Most: 1 << 26, Queue: 100 * time.Millisecond}
+var limits = pace.WindowLimits{
+	Least: 1 << 10, First: 1 << 16, Rested: 1 << 18, Most: 1 << 26, Queue: 100 * time.Millisecond,
+}
 
 func TestAWindowHoldsWhatItsDeviceFinishesInTheTarget(t *testing.T) {
 	for name, c := range map[string]struct {

@@ -1,8 +1,8 @@
 // Package crossing shares the link between the sites among the large packs of all of a site's nodes.
 //
 // A pack that advances has no deadline, and a failure costs one piece of it. One node of the site, the warden, lets the
-// oldest packs send pieces while those fit a window. The other site keeps the pieces in memory until it is asked to store
-// the pack. A node whose piece was quick gets a pass, and sends whole packs unasked for as long as they are quick too.
+// oldest packs send pieces while those fit a window. The other site keeps the pieces in memory until it is asked to
+// store the pack. A node whose piece was quick gets a pass, and sends whole packs unasked while they are quick too.
 //
 // It only steers: the pack's sum is checked as it is stored, and without a warden the pieces go all the same.
 // See journal/the-link-between-the-sites.md.
@@ -130,7 +130,7 @@ func (t *transfer) run(ctx context.Context) error {
 		request.Sent = min(max(turn.Bytes, 0), request.Left)
 		took, err := t.send(ctx, request.Sent)
 		if err != nil {
-			_, _ = turnMethod.Call(ctx, wardens, &TurnRequest{Pack: t.id[:]}) // or else the warden takes the piece for lost
+			_, _ = turnMethod.Call(ctx, wardens, &TurnRequest{Pack: t.id[:]}) // or else the piece counts as lost
 			return err
 		}
 		request.Took = int64(took)
@@ -139,7 +139,8 @@ func (t *transfer) run(ctx context.Context) error {
 
 // send sends the next bytes, and returns how long the try that succeeded took.
 func (t *transfer) send(ctx context.Context, bytes int64) (took time.Duration, _ error) {
-	piece, patience := &Piece{Pack: t.id[:], Total: t.total, Offset: t.held, Parts: cut(t.sealed, t.held, bytes)}, firstPatience
+	piece := &Piece{Pack: t.id[:], Total: t.total, Offset: t.held, Parts: cut(t.sealed, t.held, bytes)}
+	patience := firstPatience
 	if t.held > 0 {
 		patience = laterPatience
 	}

@@ -18,7 +18,9 @@ const (
 )
 
 // pieceMethod has the traits of the call that stores a pack, so that both reach the same node.
-var pieceMethod = wire.NewMethod[Piece, Held]("crossing.piece", vault.RoleNode, wire.AnyMember|wire.NeedsLeader|wire.Bulk)
+var pieceMethod = wire.NewMethod[Piece, Held](
+	"crossing.piece", vault.RoleNode, wire.AnyMember|wire.NeedsLeader|wire.Bulk,
+)
 
 // depot holds in memory the pieces that have crossed, until their pack is stored.
 type depot struct {
@@ -40,29 +42,29 @@ func (d *depot) servePiece(_ context.Context, _ *vault.Identity, piece *Piece) (
 	if err != nil {
 		return nil, err
 	}
-	size := sizeOf(piece.Parts)
-	if piece.Total > wire.MaxMessageBytes || piece.Offset < 0 || piece.Offset > piece.Total || size > piece.Total-piece.Offset {
-		return nil, vault.Errorf(vault.Invalid, "%d bytes at %d are no piece of a pack of %d", size, piece.Offset, piece.Total)
+	size, total, offset := sizeOf(piece.Parts), piece.Total, piece.Offset
+	if total > wire.MaxMessageBytes || offset < 0 || offset > total || size > total-offset {
+		return nil, vault.Errorf(vault.Invalid, "%d bytes at %d are no piece of a pack of %d", size, offset, total)
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	p := d.parcels[id]
 	switch {
-	case p != nil && p.total != piece.Total:
-		return nil, vault.Errorf(vault.Invalid, "pack %s has %d bytes, and not %d", id, p.total, piece.Total)
+	case p != nil && p.total != total:
+		return nil, vault.Errorf(vault.Invalid, "pack %s has %d bytes, and not %d", id, p.total, total)
 	case p != nil:
 		p.expiry.Reset(parcelLife)
-	case piece.Offset > 0 || size == 0:
+	case offset > 0 || size == 0:
 		return new(Held), nil
-	case d.bytes+piece.Total > maxDepotBytes:
+	case d.bytes+total > maxDepotBytes:
 		return nil, vault.Errorf(vault.Busy, "the node is receiving all that it can")
 	default:
-		p = &parcel{total: piece.Total, expiry: time.AfterFunc(parcelLife, func() { d.drop(id) })}
+		p = &parcel{total: total, expiry: time.AfterFunc(parcelLife, func() { d.drop(id) })}
 		d.parcels[id], d.bytes = p, d.bytes+p.total
 	}
-	if piece.Offset == int64(len(p.bytes)) {
-		if piece.Offset > 0 { // on a fast link the first piece is the only one
-			p.bytes = slices.Grow(p.bytes, int(p.total-piece.Offset))
+	if offset == int64(len(p.bytes)) {
+		if offset > 0 { // on a fast link the first piece is the only one
+			p.bytes = slices.Grow(p.bytes, int(p.total-offset))
 		}
 		for _, part := range piece.Parts {
 			p.bytes = append(p.bytes, part...)

@@ -26,7 +26,7 @@ const (
 	rateSmoothing = 8
 )
 
-// linkLimits give 10 Mbit/s a window of about 300 KB, in which four packs cross at a time, however many nodes have some.
+// linkLimits give 10 Mbit/s a window of about 300 KB, in which four packs cross at a time.
 var linkLimits = pace.WindowLimits{
 	Least: 16 << 10, First: 128 << 10, Rested: 1 << 20, Most: 1 << 30, Queue: 100 * time.Millisecond,
 }
@@ -69,7 +69,8 @@ func (w *warden) serveTurn(ctx context.Context, _ *vault.Identity, request *Turn
 	if err != nil {
 		return nil, err
 	}
-	next := &waiter{pack: id, since: time.Now().Add(-time.Duration(request.Age)), left: request.Left, given: make(chan int64, 1)}
+	since := time.Now().Add(-time.Duration(request.Age))
+	next := &waiter{pack: id, since: since, left: request.Left, given: make(chan int64, 1)}
 	if pass := w.exchange(next, request.Sent, time.Duration(request.Took)); pass || next.left <= 0 {
 		return &Turn{Pass: pass}, nil
 	}

@@ -56,7 +56,8 @@ func (p *newPack) request(rush bool) *StoreRequest {
 func (s *Service) Report(report *api.NodeReport) {
 	if load, full := s.crossing.Load(); full {
 		report.Warnings = append(report.Warnings, fmt.Sprintf(
-			"The link between the sites is full, so large backups wait their turn. It takes %s a second from this site, and %s is queued.",
+			"The link between the sites is full, so large backups wait their turn. "+
+				"It takes %s a second from this site, and %s is queued.",
 			human.Bytes(load.BytesPerSecond), human.Bytes(load.WaitingBytes)))
 	}
 }

@@ -17,7 +17,7 @@ const (
 	LongestQueue = 30 * time.Minute
 )
 
-var advanceMethod = wire.NewMethod[AdvanceRequest, AdvanceReply]("shard.advance", vault.RoleNode, wire.AnyStage|wire.Lent)
+var advanceMethod = wire.NewMethod[AdvanceRequest, AdvanceReply]("shard.advance", vault.RoleNode, wire.AnyStage)
 
 type patientKey struct{}
 
@@ -33,8 +33,8 @@ func writeTimeout(ctx context.Context) time.Duration {
 	return site.CallTimeout
 }
 
-// whileAdvancing returns the context of a call that waits for a node's disk. A call that is given up leaves work done in
-// vain, and its repeat joins the same queue. So once the patience is over, it goes on for as long as the disk advances.
+// whileAdvancing returns the context of a call that waits for a node's disk. The repeat of a call that is given up
+// joins the same queue. So once the patience is over, the call goes on for as long as the disk advances.
 func (c *Cell) whileAdvancing(
 	ctx context.Context, node vault.NodeID, patience time.Duration, question *AdvanceRequest,
 ) (_ context.Context, done func()) {

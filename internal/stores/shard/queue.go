@@ -12,9 +12,9 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 )
 
-// The cell's log shares the disk with the shards, and a disk serves its queue in order. So shards are read and written in
-// steps, of which the disk has no more than it finishes in about a second. The rest waits here. After a step that was
-// slow, the next also waits for a write to the log that is late. See journal/busy-disks.md.
+// The cell's log shares the disk with the shards, and a disk serves its queue in order. So shards are read and
+// written in steps, of which the disk has no more than it finishes in about a second. The rest waits here. After a slow
+// step, the next also waits for a write to the log that is late. See journal/busy-disks.md.
 
 const (
 	// ordinaryGets is how many requests that are not critical reach the disk at once. They keep it busy,
@@ -22,7 +22,7 @@ const (
 	ordinaryGets = 8
 	// Reads that take under cachedRead each come from memory, or from a disk that needs no deeper queue.
 	cachedRead = 500 * time.Microsecond
-	// A step of a disk that keeps up takes under slowStep. One that follows a slower step gives way for longestWay at most.
+	// A step of a disk that keeps up takes under slowStep. After a slower one, it gives way for up to longestWay.
 	slowStep, longestWay = 100 * time.Millisecond, 5 * time.Second
 	diskQueue            = 400 * time.Millisecond
 )
@@ -31,7 +31,9 @@ var (
 	readLimits = pace.WindowLimits{
 		Least: 1, First: maxOpenFiles, Rested: maxOpenFiles, Most: ordinaryGets * maxOpenFiles, Queue: diskQueue,
 	}
-	writeLimits = pace.WindowLimits{Least: 64 << 10, First: 512 << 10, Rested: 2 << 20, Most: segmentBytes, Queue: diskQueue}
+	writeLimits = pace.WindowLimits{
+		Least: 64 << 10, First: 512 << 10, Rested: 2 << 20, Most: segmentBytes, Queue: diskQueue,
+	}
 )
 
 // steps paces one kind of work on the disk.
@@ -89,7 +91,9 @@ type readQueue struct {
 }
 
 func (s *Store) newReadQueue(most int64) *readQueue {
-	return &readQueue{most: most, steps: steps{urgent: s.Urgent, underWay: &s.diskReads, window: pace.NewWindow(readLimits)}}
+	return &readQueue{
+		most: most, steps: steps{urgent: s.Urgent, underWay: &s.diskReads, window: pace.NewWindow(readLimits)},
+	}
 }
 
 // readTurn is one request's place at the disk.

@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/formats/pack"
 	"github.com/lockvault/lockvault/internal/protocol/site"
@@ -98,14 +97,15 @@ type busyStore struct {
 
 func newBusyStore(t *testing.T) busyStore {
 	disk, net := &spindle{FS: vfs.NewMem()}, testnet.New(t.Context(), 1, 8, nil)
-	s, err := OpenStore(StoreConfig{FS: disk, Dir: testDir, Logger: slog.New(slog.DiscardHandler), Urgent: new(pace.UnderWay)})
+	s, err := OpenStore(StoreConfig{FS: disk, Dir: testDir, Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, s.Close()) })
 	s.Serve(net.Nodes[0])
 	return busyStore{s, disk, NewCell(net.Nodes[1])}
 }
 
-// longestLogWrite writes a log, with three requests for each sync, while so many do some work. It leaves out the first seconds.
+// longestLogWrite writes a log, with three requests for each sync, while so many do some work.
+// It leaves out the first seconds.
 func (s busyStore) longestLogWrite(workers int, work func(i int)) (longest time.Duration) {
 	var all sync.WaitGroup
 	for i := range workers {
