@@ -15,6 +15,8 @@ const (
 	LongestWrite = 2 * time.Minute
 	// LongestQueue is how long anybody waits for a disk that advances.
 	LongestQueue = 30 * time.Minute
+	// longestStall is how long it waits for one that has been seen to advance, and then stalls.
+	longestStall = time.Minute
 )
 
 var advanceMethod = wire.NewMethod[AdvanceRequest, AdvanceReply]("shard.advance", vault.RoleNode, wire.AnyStage)
@@ -40,10 +42,16 @@ func (c *Cell) whileAdvancing(
 ) (_ context.Context, done func()) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	late := time.AfterFunc(patience, func() {
-		began := time.Now()
-		for time.Since(began) < LongestQueue && c.advances(ctx, node, question) && pace.Sleep(ctx, site.CallTimeout) {
+		defer cancel(context.DeadlineExceeded)
+		var advanced time.Time
+		for began := time.Now(); time.Since(began) < LongestQueue; {
+			if c.advances(ctx, node, question) {
+				advanced = time.Now()
+			}
+			if time.Since(advanced) >= longestStall || !pace.Sleep(ctx, site.CallTimeout) {
+				return
+			}
 		}
-		cancel(context.DeadlineExceeded)
 	})
 	return ctx, func() {
 		late.Stop()
