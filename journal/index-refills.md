@@ -42,3 +42,24 @@ In the same stand-in, 8% of a mass restore went to `CountUndecided`. Each flush 
 
 A count kept in the state would have changed what is stored. The store now keeps what a scan of a whole table has found on the disk, up to 1 MiB, until its next flush.
 `BenchmarkScanOfAnEmptiedTable`, with 40,000 deleted keys, took 6.6 ms and now takes 3.5 µs, one run each. Every node of a catalog cell also made that scan each second, for its mark, so an idle store got dearer with age.
+
+## After a power cut of everything
+
+Every owner then has a gap, and each asks for a rebuild of the last 40 minutes. On separate machines 22 nodes were still at it after seven minutes.
+Killing 16 nodes at the peak of `bench night` showed it on one machine. Three things had the packs read again and again:
+
+| Cause | Change | Tables read in the test, where once is 8,000 or 4,000 |
+| --- | --- | --- |
+| Whoever asked just after a reading had begun waited for another, at the asker's cell and again at the packs' cell. Different askers also reached different members. | One member of each cell goes round its packs, and an asker joins wherever that stands. | 40,000, and then 17,024 |
+| A cell that had yet to start failed the whole request, so the others read theirs again. | That cell alone is asked again, for two minutes. | Under 10,000 |
+| So did one pack that could not be read yet. | Those packs alone are tried again, for two minutes. | 496,000, and then under 6,000 |
+
+With 3 million chunks, one cell a site and four busy cores, the refill took the nodes 178 CPU seconds before, and 107 and 121 after. There it had run about twice, and now runs once.
+
+| Not built | Why |
+| --- | --- |
+| Letting a request say when its gap closed, so that a reading under way serves it | Hosts start seconds apart, so the late ones would still need a second reading. It also needs a new field. |
+| A shorter window than 40 minutes | A pack's time is by its maker's clock, which may be 15 minutes wrong either way. |
+| Skipping the rows that an owner's journal has | A purge is not journaled, so the journal does not prove that a row is there. |
+
+**What remains** is one read of the owner's store for each chunk of those 40 minutes, at about 9 µs, which is three quarters of the profile. It does not grow with the store.

@@ -6,7 +6,7 @@ Open. No saved backup was lost, and no wrong byte was served.
 
 | How it showed | Cause, where one is known |
 | --- | --- |
-| After a power cut of everything, 22 nodes still refilled the index after 7.4 minutes. | By reading, both sites' copies have a gap, so each node reads the tables of all packs of the last 40 minutes. |
+| After a power cut of everything, 22 nodes still refilled the index after 7.4 minutes. | Both sites' copies have a gap, so the tables of all packs of the last 40 minutes are read. That was done many times over, and is [now done once](../index-refills.md#after-a-power-cut-of-everything). The tests are `TestLI10_` in `internal/stores/index`. |
 | `check` had not ended after six minutes, on 1.3 million backups. Earlier it took 170 s for half as many. | It ran beside that refill. |
 | For 40 s or more after a cut, `status` said that data was at risk. | A site was copying four packs from its twin, most likely of unfinished backups. |
 | On 20 Mbit/s, `status` twice said that the link was down, while backups committed. | Not traced. |

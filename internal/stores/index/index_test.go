@@ -37,6 +37,8 @@ type cluster struct {
 	tables     sync.Map
 	tablesRead atomic.Int64
 	traffic    traffic
+	// onTable, if set, runs before a table is read, and can fail that.
+	onTable atomic.Pointer[func(vault.PackID) error]
 	// configure, if set, has its say before each start of a node.
 	configure func(*index.Config)
 	// onCall, if set, sees each call to a node before it leaves.
@@ -83,6 +85,11 @@ func (n *node) start() {
 	require.NoError(c.tb, err)
 	service.SetTables(func(_ context.Context, pack *packdir.Pack) ([]vault.ChunkID, error) {
 		c.tablesRead.Add(1)
+		if before := c.onTable.Load(); before != nil {
+			if err := (*before)(pack.PackID()); err != nil {
+				return nil, err
+			}
+		}
 		ids, _ := c.tables.Load(pack.PackID())
 		return ids.([]vault.ChunkID), nil
 	})
