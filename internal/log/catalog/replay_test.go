@@ -8,6 +8,7 @@ import (
 	"os"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -44,6 +45,11 @@ func TestEntriesOfLevelThreeWriteWhatTheyAlwaysDid(t *testing.T) {
 	requireSameStates(t, "testdata/logs-level3.json.gz")
 }
 
+// Release 0.8.0 wrote this one, from the first 150 commands of each of its tests of this package.
+func TestEntriesOfLevelFourWriteWhatTheyAlwaysDid(t *testing.T) {
+	requireSameStates(t, "testdata/logs-level4.json.gz")
+}
+
 func requireSameStates(t *testing.T, name string) {
 	file, err := os.Open(name)
 	require.NoError(t, err)
@@ -54,6 +60,6 @@ func requireSameStates(t *testing.T, name string) {
 	require.NoError(t, json.NewDecoder(unpacked).Decode(&logs))
 	require.NotEmpty(t, logs)
 	for _, l := range logs {
-		require.Equal(t, l.Digest, l.replay(), "%s at site %d", l.Test, l.Site)
+		assert.Equal(t, l.Digest, l.replay(), "%s at site %d", l.Test, l.Site)
 	}
 }

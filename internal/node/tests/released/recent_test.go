@@ -23,7 +23,7 @@ import (
 )
 
 // scriptedReleases are those whose stores the scripts in testdata wrote.
-var scriptedReleases = []string{"0.6.0", "0.7.0"}
+var scriptedReleases = []string{"0.6.0", "0.7.0", "0.8.0"}
 
 func TestTheStoresOfRecentReleasesOpenWhole(t *testing.T) {
 	for _, release := range scriptedReleases {
