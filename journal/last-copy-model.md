@@ -33,7 +33,7 @@ Seed 0 does not show EX1's emptied folder that exits 0, or EX4's cut-off dump, t
 
 [LC1](bugs/LC1-shrunk-job-stopped-the-thinning.md) and [LC2](bugs/LC2-cut-dumps-expired-a-whole-dated-one.md). About one source in ten met LC1. Both are fixed, and the model excuses neither. Seed 4 still fails for [LC1a](bugs/LC1a-job-marked-as-shrunk-from-another.md), which keeps two backups too many there.
 
-Three more histories lost a last copy. The manual allows each, so the model now does too:
+Three more histories lost a last copy. The manual allowed each, so the model did too. It no longer excuses the first two, which are [EX12](bugs/EX12-loss-that-only-another-job-or-site-saw.md):
 
 - Only another job's backup saw that most files were lost, and the folder was large again by the job's own next run.
 - One site parked a full-sized backup under fast clocks, and the other then parked a shrunk one. Their dates order them.

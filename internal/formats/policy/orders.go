@@ -53,6 +53,9 @@ func (b Backup) mayFollow(other Backup) bool {
 	if other.Unparked.IsZero() {
 		return b.Created.After(other.Created)
 	}
+	if b.Site != other.Site && b.Unparked.After(other.Created) { // both were parked at once, so no log orders them
+		return true
+	}
 	return !b.Created.Add(max(b.Leeway, other.Leeway)).Before(other.Created)
 }
 

@@ -88,8 +88,17 @@ func (p *Planner) spareBySize(source string, backups []Backup, fates []Fate) {
 	}
 }
 
+// seesAllOf reports whether b would be as large as an earlier backup of its series, had nothing been lost. A job of
+// another name counts only if its excludes differ, since within one line the marks tell.
+func (b Backup) seesAllOf(earlier Backup) bool {
+	if !b.line().Same(earlier.line()) {
+		b.Job = earlier.Job
+	}
+	return b.covers(earlier)
+}
+
 // spareFullSized keeps each job's last full-sized backup for ShrinkWindow, if that job's next one has shrunk, or if
-// another job that could replace it has saved under half as much. That one's own last backup may have been as small.
+// another job that excludes no more has saved under half as much. That one's own last backup may have been as small.
 // The first such backup stays as long, since nothing else shows why.
 func spareFullSized(backups []Backup, fates []Fate) {
 	lastOf := map[uint32][]int{} // by series
@@ -99,7 +108,7 @@ func spareFullSized(backups []Backup, fates []Fate) {
 		for _, at := range last {
 			full := backups[at]
 			isOwn := b.sameJob(full)
-			showsLoss := isOwn && b.Shrunk || !isOwn && b.covers(full) && UnderHalf(b.Bytes, full.Bytes)
+			showsLoss := isOwn && b.Shrunk || !isOwn && b.seesAllOf(full) && UnderHalf(b.Bytes, full.Bytes)
 			if !showsLoss {
 				continue
 			}

@@ -171,3 +171,25 @@ func TestLC1_ASecondShrinkingSparesTheBackupBeforeIt(t *testing.T) {
 	require.Less(t, fates[4].Age, day)
 	require.GreaterOrEqual(t, fates[6].Age, ShrinkWindow)
 }
+
+func TestEX2_ALossThatOnlyAJobOfAnotherNameHasSeenKeepsTheBackupBeforeIt(t *testing.T) {
+	backups := chained(4, func(i int, b *Backup) {
+		b.Job, b.Bytes = "full", []uint64{3000, 12000, 2000, 11000}[i]
+		if i%2 == 1 {
+			b.Job, b.Filters, b.Omits = "nightly", Omissions{7}, Omissions{7}
+		}
+	})
+	fates := fatesOf(t, backups, rules("UTC"))
+	require.Equal(t, ShrinkWindow, fates[1].Age)
+	require.Less(t, fates[0].Age, day)
+}
+
+func TestEX6_NoDateOrdersWhatBothSitesHaveParkedInOneCut(t *testing.T) {
+	backups := chained(4, func(_ int, b *Backup) { b.Asked = b.Created })
+	shrunk, whole := &backups[1], &backups[2] // the clocks were fast as the whole one was made, before the other
+	shrunk.Site, shrunk.Bytes, shrunk.Shrunk = 1, 100, true
+	for _, b := range []*Backup{shrunk, whole} {
+		b.Unparked, b.Leeway = whole.Created.Add(time.Minute), time.Minute
+	}
+	require.Equal(t, ShrinkWindow, fatesOf(t, backups, rules("UTC"))[2].Age)
+}

@@ -56,7 +56,6 @@ type backup struct {
 	places []string       // the disks and named folders that it has files from
 	unread []string       // the files that could not be opened
 
-	parkedAt string
 	admitted bool
 	neverMet []*backup // those that had gone before the cluster got it
 
@@ -145,14 +144,10 @@ func (l *ledger) isReplaced(b *backup, tried map[*backup]bool) bool {
 }
 
 // shrinkageAfter returns the backup that makes b the last full-sized one.
-//
-// The manual weighs a job against itself. Another job's small backup counts only until a large one follows.
 func (l *ledger) shrinkageAfter(b *backup) *backup {
 	later := slices.DeleteFunc(l.successors(b), func(next *backup) bool {
-		apart := b.parkedAt != "" && next.parkedAt != "" && b.parkedAt != next.parkedAt // their dates order these
-		return apart || slices.Contains(b.neverMet, next)
+		return slices.Contains(b.neverMet, next)
 	})
-	regrown := slices.ContainsFunc(later, func(next *backup) bool { return !next.isFarSmallerThan(b) })
 	for i, next := range later {
 		goesByItself := next.fate == removed || next.ownKeep
 		switch {
@@ -160,7 +155,6 @@ func (l *ledger) shrinkageAfter(b *backup) *backup {
 			if !goesByItself {
 				return nil
 			}
-		case regrown && !next.equals(b.recipe):
 		case i == 0 || !goesByItself:
 			return next
 		}

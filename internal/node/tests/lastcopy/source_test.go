@@ -74,9 +74,6 @@ func (s *source) run(j *job, options client.BackupOptions) {
 		s.checkSilence(j.last, b)
 	}
 	b.id, b.date = saved.ID, cmp.Or(options.Taken, s.now()) // until a listing gives its date
-	if saved.Parked {
-		b.parkedAt = siteName
-	}
 	if saved.Parked || s.link == toSpare {
 		b.fate = pending
 	}
