@@ -12,4 +12,6 @@ Fixed in 0.9.0. It came with the fix of CH7, and was never released.
 
 **Cost.** If the newer backup was saved before the restore stopped, the repeat says "not empty", as in 0.8.0, and needs the old backup's ID.
 
-**Tests.** `TestTR7_*` in `cmd/lockvault`. The test of CH7 there now dates its staging before the newer backup.
+A later tester stopped the resumed restore too. That moved the staging's time past the newer backup, and the third run said "not empty". A resume now keeps the first time in an empty file in the staging.
+
+**Tests.** `TestTR7_*` in `cmd/lockvault` and `internal/client/restore`. The test of CH7 now dates its staging before the newer backup.

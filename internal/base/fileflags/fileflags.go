@@ -62,7 +62,11 @@ func Add(fd int, list string) error {
 var plain = []string{"nodump", "noatime", "sync", "dirsync", "secdel", "undel", "hidden"}
 
 // strays returns those of the bits that are plain flags, and not in a list.
+// An immutable or append-only file has none, since a restore does not lift that flag to change the others.
 func strays(bits uint32, list string) (found uint32) {
+	if Only(Names(bits), "schg", "sappnd", "uchg", "uappnd") != "" {
+		return 0
+	}
 	for _, f := range known {
 		if slices.Contains(plain, f.name) && Only(list, f.name) == "" {
 			found |= bits & f.bit

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -70,7 +71,9 @@ func (s *stager) dropUnclaimed(folder *node) error {
 
 // isRecord reports whether a name in a staging is that of a file which a try has left for the next.
 func (d *destination) isRecord(name string) bool {
-	return name == d.prefix+noteSuffix || name == d.prefix+lateSuffix || name == d.prefix+blankSuffix || d.isSlip(name)
+	suffix, isOwn := strings.CutPrefix(name, d.prefix)
+	records := []string{noteSuffix, lateSuffix, blankSuffix, stoppedSuffix}
+	return isOwn && slices.Contains(records, suffix) || d.isSlip(name)
 }
 
 // checkStaged fails if the stagings hold fewer entries than were finished. No lock keeps

@@ -53,6 +53,13 @@ func TestFlagsComeBackAndDoNotHinderTheRestore(t *testing.T) {
 
 	require.NoError(t, exec.CommandContext(t.Context(), "chattr", "-ia", dir+"/copy/log", dir+"/copy/one").Run())
 	restoreAndCheck(client.RestoreOptions{Overwrite: true}) // the log is kept as it is, and still gets its flag
+
+	// NC8: what has gained another flag meanwhile does not stop a rollback.
+	require.NoError(t, exec.CommandContext(t.Context(), "sh", "-ec",
+		`cd "$0"; chattr +d log; chattr -i one sealed; chattr +iA sealed; touch extra`, dir+"/copy").Run())
+	want["log"], want["sealed"] = "nodump,noatime,sappnd", "nodump,noatime,schg"
+	restoreAndCheck(client.RestoreOptions{Delete: true, AnyFolder: true, Confirm: func() error { return nil }})
+	require.NoFileExists(t, dir+"/copy/extra")
 }
 
 func TestNC8_ARollbackClearsTheFlagsThatWereSetSince(t *testing.T) {
