@@ -70,32 +70,39 @@ func (c *Client) holdAlone(ctx context.Context, at vault.Site, cell vault.CellID
 }
 
 // revokeAlone revokes at a site and, if the two are only cut apart, at the other too, where the credential would go on working.
-func (c *Client) revokeAlone(ctx context.Context, first vault.Site, match string) (*api.CredentialList, error) {
+func (c *Client) revokeAlone(
+	ctx context.Context, first vault.Site, match string, keepKeys bool,
+) (*api.CredentialList, error) {
 	var command uint64
 	if c.cluster.Map().Level() >= vault.GuardLevel {
 		command = rand.Uint64()
 	}
 	revokeAt := func(at vault.Site) (*api.CredentialList, error) {
-		request := &api.RevokeRequest{Match: match, Alone: true, Command: command}
+		request := &api.RevokeRequest{Match: match, Alone: true, Command: command, KeepS3Keys: keepKeys}
 		return judged(ctx, c.anywhere(0).At(at), remote.Judge{Site: at}, api.RevokeCredential, request, &request.Ticket)
 	}
 	list, err := revokeAt(first)
 	if err != nil {
 		return nil, err
 	}
-	sites, other := c.cluster.Map().Sites, first.Other()
+	sites, other, keys := c.cluster.Map().Sites, first.Other(), c.keysLeft(list, keepKeys)
 	if c.anywhere(0).Reaches(other) && len(c.inReach(ctx, other)) > 0 {
 		if _, err := revokeAt(other); err == nil {
-			return list, vault.Errorf(OneSite, "the sites are cut apart, and each has taken the revocation by itself%s", keysLeft(list))
+			return list, vault.Errorf(OneSite,
+				"the sites are cut apart, and each has taken the revocation by itself%s", keys)
 		}
 	}
-	return list, vault.Errorf(OneSite, "the revocation is in force at %s, and %s gets it when it is back%s", sites[first].Name, sites[other].Name, keysLeft(list))
+	return list, vault.Errorf(OneSite, "the revocation is in force at %s, and %s gets it when it is back%s",
+		sites[first].Name, sites[other].Name, keys)
 }
 
-// keysLeft ends the message of a revocation at one site. Only both together can end an S3 key.
-func keysLeft(revoked *api.CredentialList) string {
+// keysLeft ends the message of a revocation at one site. Below level 5, only both together can stop an S3 key.
+func (c *Client) keysLeft(revoked *api.CredentialList, kept bool) string {
 	if !slices.ContainsFunc(revoked.Credentials, func(r *api.Credential) bool { return vault.Roles(r.Roles)&vault.RoleAdmin != 0 }) {
 		return ""
+	}
+	if !kept && c.cluster.Map().Level() >= vault.ProofLevel {
+		return "; any S3 keys that it has issued are suspended with it"
 	}
 	return "; any S3 keys that it has issued go on working, so revoke it again once both sites are up, and until then stop the S3 endpoints if that matters"
 }

@@ -229,7 +229,7 @@ func (c *Client) RevokeWith(ctx context.Context, nameOrSerial string, options Re
 		list, err = judged(ctx, c.anywhere(0), mapJudge, api.RevokeCredential, request, &request.Ticket)
 		return err
 	}, func(at vault.Site) (err error) {
-		list, err = c.revokeAlone(ctx, at, nameOrSerial)
+		list, err = c.revokeAlone(ctx, at, nameOrSerial, options.KeepS3Keys)
 		return err
 	})
 	if err != nil && KindOf(err) != OneSite {

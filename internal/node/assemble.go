@@ -395,13 +395,14 @@ func (n *node) openEnrolment() error {
 	if err != nil {
 		return err
 	}
+	issuers := buckets.Issuers{Log: n.cell, Keyring: n.ring}
 	n.enrol, err = enrol.New(enrol.Config{
 		Peers: n.gated, Server: twinChecked{n}, Log: n.cell, Clock: &n.clock, Logger: n.logger,
 		Issuer: issuer, Keyring: n.ring, Fresh: n.settings.Fresh, DedupSecret: n.config.DedupSecret, UpdateMap: n.settings.Update, Audit: n.twin.AuditRepeatable, Trail: n.twin,
 		Records: n.records, Revocations: n.revocations(), Spread: n.settings.Spread, Life: n.cell.Life, Tick: n.twin.Tick,
 		Guard: n.guard, HasBackups: n.twin.HasBackups, TwinAway: n.twin.TwinAway, Mark: n.twin.MarkProtections,
 		ParkedBy: parking.Finder{Peers: n.gated}.ParkedBy, AdmitAgain: n.twin.AdmitAgain,
-		RevokeS3Keys: buckets.Issuers{Log: n.cell, Keyring: n.ring}.RevokeKeys, Founder: n.config.Founder,
+		RevokeS3Keys: issuers.RevokeKeys, S3KeysOf: issuers.KeysOf, Founder: n.config.Founder,
 	})
 	if err == nil {
 		n.server.Screen(n.enrol.Admit)

@@ -1,6 +1,6 @@
 # Z17: An S3 key outlived the administrator who issued it
 
-Fixed, from format level 4. It is still open for a revocation that one site takes alone.
+Fixed, from format level 4. A revocation that one site takes alone stops the keys from level 5.
 
 **Found by** a tester who played a buyer (a model).
 
@@ -17,8 +17,8 @@ The runbook replaces the keys first, and covers jobs.
 | Refuse to revoke while keys exist | Nothing may hold up a revocation. |
 | Judge each use of a key by the revocations | Those lapse, and the key would return. The upgrade would also end keys whose issuer left long ago. |
 
-**Cost.** S3 clients stop if their key was not replaced first. A suspension at one site ends no key. Keys whose issuer was revoked before level 4 work until that revocation is repeated. While keys from before level 4 exist, listing keys or revoking a person reads the audit trail up to the last of them.
+**Cost.** S3 clients stop if their key was not replaced first. Keys whose issuer was revoked before level 4 work until that revocation is repeated. While keys from before level 4 exist, listing keys or revoking a person reads the audit trail up to the last of them.
 
-**At one site alone.** Removing a key needs both sites, so the keys go on working, and the command says so. Refusing the keys of a suspended issuer would close that. It has not been built: it would also stop every client of those keys during the outage, and no key can be issued until that ends. `TestKnownBug_Z17_AnS3KeyOutlivesARevocationAtOneSite` shows it.
+**At one site alone.** Removing a key needs both sites, so in 0.8.0 the keys went on working. From level 5 the suspension says that it stops its issuer's keys, unless `--keep-s3-keys` is given, and the nodes give no endpoint such a key. The command names them. `credential resume` lets them work again, and a revocation at both sites removes them. It had been put off since it stops every client of those keys during the outage, when no key can be issued. But an administrator whom one cannot wait to revoke is one whose keys should not read on. A client of 0.8.0 does not pass the flag on at one site, so the keys then stop.
 
-**Tests.** `TestZ17_S3KeysEndWithTheCredentialThatIssuedThem`, and `TestAnAdministratorLeaves`, which runs the runbook's commands.
+**Tests.** `TestZ17_S3KeysEndWithTheCredentialThatIssuedThem`, `TestZ17_OneSiteAloneStopsTheS3KeysOfWhomItSuspends`, and `TestAnAdministratorLeaves`, which runs the runbook's commands.

@@ -98,6 +98,7 @@ func (s *service) read(ctx context.Context, from *vault.Identity, request *api.B
 				reply.Keys = append(reply.Keys, key)
 			}
 		}
+		reply.Keys = withoutStopped(state, reply.Keys)
 		if request.Pattern == "" {
 			return nil
 		}

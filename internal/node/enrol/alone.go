@@ -48,6 +48,7 @@ func (s *Service) revokeAlone(ctx context.Context, request *requests.Request, as
 	suspend := mayBePeople(asked.matched)
 	for _, revocation := range asked.revocations {
 		revocation.MadeAlone = map[uint32]int64{uint32(s.site()): s.config.Trail.OwnDate()}
+		revocation.StopsS3Keys = suspend && asked.stopsKeysOf != ""
 	}
 	if suspend {
 		for _, event := range request.Events {
@@ -68,7 +69,29 @@ func (s *Service) revokeAlone(ctx context.Context, request *requests.Request, as
 	if err != nil {
 		return nil, err
 	}
-	return s.asTheyStand(asked.matched), nil
+	list := s.asTheyStand(asked.matched)
+	if suspend && asked.stopsKeysOf != "" {
+		list.S3Keys = s.config.S3KeysOf(asked.stopsKeysOf)
+	}
+	return list, nil
+}
+
+// StopsS3Key reports whether a suspension of the credential that has issued a key stops that key too.
+// It goes by the issuer's name or serial, as does the revocation that removes the key once both sites are up.
+func StopsS3Key(state rsm.Reader, key *api.S3Key) bool {
+	return slices.ContainsFunc([]string{site.NameKey(key.IssuedBy), key.IssuerSerial}, func(issuer string) bool {
+		return revocationIn(records.Get(state, record.Suspension, []byte(issuer))).GetStopsS3Keys()
+	})
+}
+
+// StopsAnyS3Key reports whether any suspension is of that kind.
+func StopsAnyS3Key(state rsm.Reader) bool {
+	for r := range records.List(state, record.Suspension, nil) {
+		if revocationIn(r).GetStopsS3Keys() {
+			return true
+		}
+	}
+	return false
 }
 
 // resume ends suspensions at both sites.

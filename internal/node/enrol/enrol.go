@@ -68,6 +68,8 @@ type Config struct {
 	ParkedBy func(ctx context.Context, sites []vault.Site, match string) [][]byte
 	// RevokeS3Keys removes, in a change, the keys that a name or a serial has issued. It returns their names and the audit entries.
 	RevokeS3Keys func(tx *records.Tx, by, nameOrSerial string) ([]string, []*catalog.Event)
+	// S3KeysOf returns the names of those keys, and changes nothing.
+	S3KeysOf func(nameOrSerial string) []string
 	// AdmitAgain judges a request's credential by both sites' revocations.
 	AdmitAgain func(context.Context, *requests.Request) error
 	// TwinAway reports whether this cell is without the other site.

@@ -1067,7 +1067,9 @@ type Revocation struct {
 	// The IDs, in order, of the backups that its credentials had parked at the revoking sites by then (level 3). Any other awaits an officer.
 	Spares [][]byte `protobuf:"bytes,840,rep,name=spares,proto3" json:"spares,omitempty"`
 	// Level 3: the same in the two that one command has made on both sides of a cut, and otherwise 0.
-	Command       uint64 `protobuf:"fixed64,841,opt,name=command,proto3" json:"command,omitempty"`
+	Command uint64 `protobuf:"fixed64,841,opt,name=command,proto3" json:"command,omitempty"`
+	// Level 5, in a suspension: the S3 keys that its credentials have issued are refused while it stands.
+	StopsS3Keys   bool `protobuf:"varint,11600,opt,name=stops_s3_keys,json=stopsS3Keys,proto3" json:"stops_s3_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1142,6 +1144,13 @@ func (x *Revocation) GetCommand() uint64 {
 		return x.Command
 	}
 	return 0
+}
+
+func (x *Revocation) GetStopsS3Keys() bool {
+	if x != nil {
+		return x.StopsS3Keys
+	}
+	return false
 }
 
 // Quota limits each source that a pattern stands for: a name, or the start of several followed by *.
@@ -1294,7 +1303,7 @@ const file_internal_protocol_site_map_proto_rawDesc = "" +
 	"\tAdmission\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1a\n" +
-	"\benvelope\x18\x03 \x01(\fR\benvelope\"\x8f\x02\n" +
+	"\benvelope\x18\x03 \x01(\fR\benvelope\"\xb4\x02\n" +
 	"\n" +
 	"Revocation\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\tR\x06serial\x12\x14\n" +
@@ -1303,7 +1312,8 @@ const file_internal_protocol_site_map_proto_rawDesc = "" +
 	"\n" +
 	"made_alone\x18\xcc\x03 \x03(\v2).lockvault.site.Revocation.MadeAloneEntryR\tmadeAlone\x12\x17\n" +
 	"\x06spares\x18\xc8\x06 \x03(\fR\x06spares\x12\x19\n" +
-	"\acommand\x18\xc9\x06 \x01(\x06R\acommand\x1a<\n" +
+	"\acommand\x18\xc9\x06 \x01(\x06R\acommand\x12#\n" +
+	"\rstops_s3_keys\x18\xd0Z \x01(\bR\vstopsS3Keys\x1a<\n" +
 	"\x0eMadeAloneEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"7\n" +

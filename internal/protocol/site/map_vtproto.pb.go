@@ -388,6 +388,7 @@ func (m *Revocation) CloneVT() *Revocation {
 	r.Until = m.Until
 	r.Before = m.Before
 	r.Command = m.Command
+	r.StopsS3Keys = m.StopsS3Keys
 	if rhs := m.MadeAlone; rhs != nil {
 		tmpContainer := make(map[uint32]int64, len(rhs))
 		for k, v := range rhs {
@@ -1414,6 +1415,20 @@ func (m *Revocation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StopsS3Keys {
+		i--
+		if m.StopsS3Keys {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd5
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Command != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Command))
@@ -1934,6 +1949,9 @@ func (m *Revocation) SizeVT() (n int) {
 	}
 	if m.Command != 0 {
 		n += 10
+	}
+	if m.StopsS3Keys {
+		n += 4
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4579,6 +4597,26 @@ func (m *Revocation) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Command = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 11600:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StopsS3Keys", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StopsS3Keys = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7339,6 +7377,26 @@ func (m *Revocation) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Command = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 11600:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StopsS3Keys", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StopsS3Keys = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

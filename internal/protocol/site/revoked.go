@@ -31,6 +31,7 @@ func (r *Revocation) With(other *Revocation) *Revocation {
 		return cmp.Or(r, other)
 	}
 	both := &Revocation{Serial: r.Serial, Before: max(r.Before, other.Before)}
+	both.StopsS3Keys = r.StopsS3Keys || other.StopsS3Keys
 	if len(r.MadeAlone)+len(other.MadeAlone) > 0 {
 		both.MadeAlone = map[uint32]int64{}
 		maps.Copy(both.MadeAlone, r.MadeAlone)

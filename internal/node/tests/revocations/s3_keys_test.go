@@ -1,0 +1,49 @@
+package revocations_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/tools/nodetest"
+)
+
+func TestZ17_OneSiteAloneStopsTheS3KeysOfWhomItSuspends(t *testing.T) {
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
+		keys := map[string]string{}
+		for _, name := range []string{"ana", "ben", "cleo"} {
+			key, err := c.Issue(name, client.RoleAdmin)[nodetest.East].IssueS3Key(c.Ctx, name+"'s", "db-*")
+			require.NoError(t, err)
+			keys[name] = key.AccessKey
+		}
+		working := func(site string) (names []string) {
+			time.Sleep(nodetest.SettleTime)
+			for name, key := range keys {
+				session, err := c.Client(site).ObjectStore().Open(c.Ctx, key, "db-1")
+				require.NoError(t, err)
+				if session != nil {
+					names = append(names, name)
+				}
+			}
+			return names
+		}
+
+		c.StopSite(nodetest.West)
+		var stopped []string
+		for name, keep := range map[string]bool{"ana": false, "ben": true} {
+			options := client.RevokeOptions{KeepS3Keys: keep}
+			options.EndedS3Key = func(name string) { stopped = append(stopped, name) }
+			_, err := c.Client("east").RevokeWith(c.Ctx, name, options)
+			require.ErrorIs(t, err, client.OneSite)
+		}
+		require.Equal(t, []string{"ana's"}, stopped)
+		require.ElementsMatch(t, []string{"ben", "cleo"}, working("east"))
+
+		c.StartSite(nodetest.West)
+		require.ElementsMatch(t, []string{"ben", "cleo"}, working("west"))
+		c.Must(c.Client("").Resume(c.Ctx, "ana"))
+		require.Len(t, working("east"), 3)
+	})
+}
