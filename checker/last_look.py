@@ -15,6 +15,7 @@ from checker.rig.run import Run
 from checker.rig.threads import for_each
 
 SHORT_LOCKS = 35  # seconds within which the clients' short locks, and the solo clients' retentions, end
+CLOSING = 35  # seconds within which replaced key shards go, once no node is in doubt
 SLOT = 64  # bytes of one key shard on disk: see docs/formats/
 
 
@@ -68,6 +69,25 @@ def inventory(run: Run) -> Event:
     return found
 
 
+def steady_inventory(run: Run) -> Event:
+    for _ in range(6):
+        found = inventory(run)
+        if found["steady"]:
+            break
+        time.sleep(5)
+    return found
+
+
+def end_doubt(run: Run) -> None:
+    """Accepts the disks, so that replaced key shards go. No erased key may wait for that, so it looks first."""
+    if not disks.nodes_in_doubt(run):
+        return
+    run.record.note("doubt", **steady_inventory(run))
+    run.call("must", "check", "--read-data")
+    disks.accept(run)
+    time.sleep(CLOSING)
+
+
 def fetch_receipts(run: Run, site: str) -> None:
     path = f"{run.work}/receipt.json"
     for id in random.Random(site).sample(run.erased, min(len(run.erased), 40)):
@@ -94,16 +114,12 @@ def restore_alone(run: Run, site: str, ids: list[str]) -> None:
 
 def take(run: Run) -> None:
     run.heal("the end")
-    disks.accept(run)
     run.tidy_up()
     shutil.rmtree(Stage(run).image_dir, ignore_errors=True)
     time.sleep(max(SHORT_LOCKS, run.kept_until + 3 - now()))
     await_expiries(run)
-    for _ in range(6):
-        found = inventory(run)
-        if found["steady"]:
-            break
-        time.sleep(5)
+    end_doubt(run)
+    found = steady_inventory(run)
     run.call("must", "check", "--read-data")
     run.call("must", "audit", "verify")
     run.ask("audit", "audit", "list")

@@ -451,3 +451,14 @@ When buckets became [read-only below level 3](format-level.md#what-080-still-doe
 | `TestG1_BelowTheLevelAPutIsRefusedIfItsBucketHasChanged` | Deleted with its code. Every put is now refused there. |
 | `TestWorkThatAnEarlierReleaseBeganIsFinished` | In the store of 0.6.0 it demands that refusal before `upgrade finish`. After it, the stored upload must still complete. |
 | The tests of clients of 0.5.0 | They demand that such a client is told to upgrade, and no longer that the map lists the quotas. |
+
+## Accepting the disks
+
+Two tests began to run `node accept-disk` before they counted key shards, since [a node in doubt](doubt-about-disks.md) rightly keeps a live backup's replaced shards. A reviewer (a model) who wrote neither change found both less strict than before.
+
+| Test | What had loosened | Now |
+| --- | --- | --- |
+| The recorded check's last look | It accepted the disks before every look. So a key that is erased or has expired could have stayed until then, though doubt must never delay an erasure. `check --read-data` no longer ran on a cell in doubt. | Both are judged first. Then it accepts the disks, and judges everything as before. |
+| `TestR14_AGroupThatIsLostWithALog...` | The lost group's shards had to go only after the disks were accepted. | They must go, or stay, within the same minute before that. The exact count follows. |
+
+Neither notices a node that is in doubt for no reason. The tests of `stores/doubt` and `node/tests/wrongdisks` do that.

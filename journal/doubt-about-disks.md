@@ -57,4 +57,4 @@ I trusted every node that remembered no stamp, as a new one. An upgraded node re
 ## The recorded check
 
 One run of the outage check failed with `keys-left-on-disk`: a site had gone back to old disks twice, six of its nodes were in doubt, and live backups had 24 replaced shards. That is what the rule demands, and the judge wants exactly six shards for each backup.
-The check now accepts the disks once the faults have ended, as the runbook asks. The judge is unchanged, so it also demands that those shards then go. Nobody else has checked that change yet.
+The check now accepts the disks once the faults have ended, as the runbook asks. It demands that erased keys are gone before that, and the replaced shards after it. [The review](changed-tests.md#accepting-the-disks) added the first.

@@ -7,8 +7,8 @@ import subprocess
 
 from checker.faults.fault import Fault
 from checker.rig.cluster import Node
-from checker.rig.threads import for_each
 from checker.rig.run import Run
+from checker.rig.threads import for_each
 
 
 def copy(source: str, target: str) -> None:
@@ -68,10 +68,14 @@ def put_forward(node: Node) -> None:
         os.rename(node.data_dir + ".aside", node.data_dir)
 
 
+def nodes_in_doubt(run: Run) -> list[str]:
+    status = run.ask("status", "status")["out"] or {"sites": []}
+    return [name for site in status["sites"] for name in site.get("nodes_in_doubt", [])]
+
+
 def accept(run: Run) -> None:
     """Says that the disks which earlier faults took away are gone for good. Replaced key shards stay until then."""
-    status = run.ask("status", "status")["out"] or {"sites": []}
-    nodes = [name for site in status["sites"] for name in site.get("nodes_in_doubt", [])]
+    nodes = nodes_in_doubt(run)
     if nodes:
         run.persist(lambda: run.call("reshape", "node", "accept-disk", *nodes))
 

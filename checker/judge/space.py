@@ -75,11 +75,26 @@ def chunks(h: History, end: Event, site: SiteStatus, rows: list[Row], solo: list
         h.violation("bytes-left-on-disk", end, f"{name} has {shards} bytes of shards for {stored} of chunks")
 
 
-def keys(h: History, end: Event, site: SiteStatus, live: set[str]) -> None:
-    name, on_disk = site["name"], end["keys"][site["name"]]
+def erased_keys(h: History, look: Event, on_disk: dict[str, list[str]], live: set[str]) -> None:
     saved = set(h.saved) | {e["out"]["id"] for e in done(h.ops("save", "twice", "once", "log"))}
     for id in (on_disk.keys() & saved) - live:
-        h.violation("erased-key-left", end, f"{id}: {on_disk[id]}")
+        h.violation("erased-key-left", look, f"{id}: {on_disk[id]}")
+
+
+def keys_in_doubt(h: History) -> None:
+    """Nodes in doubt may keep replaced shards of a live backup, but none of one that is gone."""
+    for look in h.by["doubt"]:
+        if not look["steady"]:
+            h.violation("end-not-judged", look, "the listings never stood still while nodes were in doubt")
+            continue
+        live = {Row(*row).id for row in look["rows"]["east"] + look["solo"]["east"]}
+        for on_disk in look["keys"].values():
+            erased_keys(h, look, on_disk, live)
+
+
+def keys(h: History, end: Event, site: SiteStatus, live: set[str]) -> None:
+    name, on_disk = site["name"], end["keys"][site["name"]]
+    erased_keys(h, end, on_disk, live)
     spare = {id: shards for id, shards in on_disk.items() if id not in live or len(shards) > KEY_SHARDS}
     if site["key_slots"] > KEY_SHARDS * site["backups"]:
         text = f"{name} has {site['key_slots']} key slots for {site['backups']} backups: {list(spare.items())[:3]}"
@@ -104,4 +119,4 @@ def last_look(h: History) -> None:
             keys(h, end, site, {row.id for row in rows + solo})
 
 
-CHECKS = (quotas, sent_once, last_look)
+CHECKS = (quotas, sent_once, keys_in_doubt, last_look)

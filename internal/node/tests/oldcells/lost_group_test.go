@@ -58,6 +58,10 @@ func TestR14_AGroupThatIsLostWithALogLosesItsShardsIfTheTwinHeardOfIt(t *testing
 				}
 				s.BootAndSettle(east)
 				s.Healthy()
+				time.Sleep(time.Minute)
+				// The group's shards must not wait for the new disks to be accepted.
+				require.Equal(t, heard, len(backupsWithShardsOn(s, east)) == 1)
+
 				// Until then the earlier backup keeps the shards that its repair has replaced, which would count as strays.
 				status, err := s.Client("").Status(t.Context())
 				require.NoError(t, err)
@@ -76,4 +80,15 @@ func keyShardsOn(s *nodetest.Steered, machines []*nodetest.Machine) (count int) 
 		count += len(rig.(*nodetest.SteeringRig).Keys.Load().Held())
 	}
 	return count
+}
+
+func backupsWithShardsOn(s *nodetest.Steered, machines []*nodetest.Machine) map[vault.BackupID]bool {
+	found := map[vault.BackupID]bool{}
+	for _, m := range machines {
+		rig, _ := s.Rigs.Load(m)
+		for _, id := range rig.(*nodetest.SteeringRig).Keys.Load().Held() {
+			found[id] = true
+		}
+	}
+	return found
 }
