@@ -510,7 +510,7 @@ func (c *Client) RedactCase(ctx context.Context, id BackupID, of *Case) (replace
 	if err != nil {
 		return nil, nil, err
 	}
-	if erased, err = receipt.From(reply.Receipt); err == nil {
+	if erased, err = receiptIn(reply); err == nil {
 		replacement, err = changed(reply, nil)
 	}
 	return replacement, erased, err

@@ -77,7 +77,15 @@ func (c *Client) Erase(ctx context.Context, id BackupID) (_ *Receipt, failure er
 	if err != nil {
 		return nil, err
 	}
-	return receipt.From(reply.Receipt)
+	return receiptIn(reply)
+}
+
+func receiptIn(reply *api.ChangeReply) (*Receipt, error) {
+	given, err := receipt.From(reply.Receipt)
+	if err == nil {
+		given.AbsentDisks = reply.AbsentDisks
+	}
+	return given, err
 }
 
 // Receipt returns the receipt of an earlier erasure.

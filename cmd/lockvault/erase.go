@@ -69,6 +69,10 @@ func yesFlag(command *cobra.Command) *bool {
 // keepReceipt saves a receipt, and returns a line that says where. The backup is
 // erased by now, so a failure must not read as a failure to erase it.
 func (a *app) keepReceipt(path string, receipt *client.Receipt) string {
+	if len(receipt.AbsentDisks) > 0 {
+		a.note("the erasure has not reached the former disks of %s, which may have shards of the key: wipe or destroy them",
+			strings.Join(receipt.AbsentDisks, ", "))
+	}
 	path, err := saveReceipt(path, receipt)
 	if err != nil {
 		a.note("the receipt was not saved (%v): get it with \"lockvault receipt %s\"", err, receipt.Backup)

@@ -7,6 +7,7 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/log/catalog"
 	"github.com/lockvault/lockvault/internal/log/rsm"
+	"github.com/lockvault/lockvault/internal/node/rebuild"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/stores/doubt"
 )
@@ -19,8 +20,9 @@ const doubtWarning = "the disk is not the one that was there before, or has lack
 func (n *node) openDoubt() {
 	n.doubt = doubt.Open(doubt.Config{
 		FS: n.host.FS, Folders: []string{n.config.DataDir, n.keyDir()}, Mark: n.mark, Logger: n.logger,
-		Blank: n.cell.Applied() == 0 || n.hadNoSlots,
+		Lacking: n.cell.Applied() == 0 || n.hadNoSlots || n.isBehindOwnMark(),
 	})
+	n.start(doubt.NewWitness(n.doubt, n.peers, n.server, n.config.DataDir).Run)
 	n.jobs = append(n.jobs, func(ctx context.Context) error {
 		n.doubt.Run(ctx, n.loggedRunTime)
 		return nil
@@ -31,6 +33,15 @@ func (n *node) openDoubt() {
 		}
 	})
 	api.AcceptDisk.Handle(n.server, n.acceptDisk)
+}
+
+// isBehindOwnMark reports whether the node has once applied more packs than its log has now, as on an old copy of its
+// disk. Packs are the one count in the mark that no other node raises.
+func (n *node) isBehindOwnMark() (behind bool) {
+	// After a crash the last commands may not be known as committed, and each registers one pack at most.
+	slack := n.cell.UnappliedAtStart(rsm.Packdir)
+	n.cell.View(func(state rsm.Reader) { behind = rebuild.PackCount(state)+slack < n.mark.Value().Packs })
+	return behind
 }
 
 func (n *node) loggedRunTime() (elapsed time.Duration) {

@@ -49,6 +49,7 @@ type Cell interface {
 	CaughtUp() <-chan struct{}
 	Announced() uint64
 	Committed() uint64
+	UnappliedAtStart(rsm.Machine) uint64
 	Confirm() error
 	Life() uint64
 	EndLife()

@@ -20,7 +20,8 @@ func packCounts(r rsm.Reader) (fromMarks, fromOwn uint64) {
 	return numberAt(r, earlierPacksKey) + totals.RegisteredPacks - totals.CopiedPacks, numberAt(r, ownPacksKey) + totals.RegisteredPacks
 }
 
-func packCount(r rsm.Reader) uint64 {
+// PackCount is how many packs a log counts towards the mark.
+func PackCount(r rsm.Reader) uint64 {
 	fromMarks, fromOwn := packCounts(r)
 	return max(fromMarks, fromOwn)
 }

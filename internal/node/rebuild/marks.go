@@ -94,7 +94,7 @@ func (m *Marks) level() highwater.Level {
 func levelOf(r rsm.Reader) highwater.Level {
 	backups, removed := catalog.Totals(r)
 	return highwater.Level{
-		Removed: removed, Committed: backups + removed, Packs: packCount(r),
+		Removed: removed, Committed: backups + removed, Packs: PackCount(r),
 		Founded: established(r), Era: numberAt(r, eraKey), Alone: catalog.GetAloneTotals(r).Stamp,
 	}
 }

@@ -60,7 +60,7 @@ func (s *Service) KeepMark(ctx context.Context) {
 			level.Removed, level.Era = 0, 0
 			err = errors.Join(s.Mark.Raise(level), s.markProtections(), s.clearAlone())
 		case <-s.grew:
-			err = s.Mark.Note(highwater.Level{Packs: view(s, packCount)})
+			err = s.Mark.Note(highwater.Level{Packs: view(s, PackCount)})
 			pace.Sleep(ctx, packsPause)
 		}
 		if err != nil && !failing {

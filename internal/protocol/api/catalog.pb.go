@@ -507,8 +507,10 @@ type ChangeReply struct {
 	Refused uint32 `protobuf:"varint,1,opt,name=refused,proto3" json:"refused,omitempty"`
 	Reason  string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	// The backup as it is now, unless it is gone.
-	Backup        *Backup  `protobuf:"bytes,3,opt,name=backup,proto3" json:"backup,omitempty"`
-	Receipt       *Receipt `protobuf:"bytes,4,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	Backup  *Backup  `protobuf:"bytes,3,opt,name=backup,proto3" json:"backup,omitempty"`
+	Receipt *Receipt `protobuf:"bytes,4,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// With a receipt: the nodes of the backup's cell, at both sites, whose former disks the erasure has not reached.
+	AbsentDisks   []string `protobuf:"bytes,11700,rep,name=absent_disks,json=absentDisks,proto3" json:"absent_disks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -567,6 +569,13 @@ func (x *ChangeReply) GetBackup() *Backup {
 func (x *ChangeReply) GetReceipt() *Receipt {
 	if x != nil {
 		return x.Receipt
+	}
+	return nil
+}
+
+func (x *ChangeReply) GetAbsentDisks() []string {
+	if x != nil {
+		return x.AbsentDisks
 	}
 	return nil
 }
@@ -934,12 +943,13 @@ const file_internal_protocol_api_catalog_proto_rawDesc = "" +
 	"\x04hold\x18\x04 \x01(\tR\x04hold\x12\x16\n" +
 	"\x06reason\x18\x05 \x01(\tR\x06reason\x12(\n" +
 	"\x04seen\x18\xac\a \x03(\v2\x13.lockvault.api.HoldR\x04seen\x12.\n" +
-	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticketJ\x04\b\x02\x10\x03\"\xa0\x01\n" +
+	"\x06ticket\x18\x96\x01 \x01(\v2\x15.lockvault.api.TicketR\x06ticketJ\x04\b\x02\x10\x03\"\xc4\x01\n" +
 	"\vChangeReply\x12\x18\n" +
 	"\arefused\x18\x01 \x01(\rR\arefused\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12-\n" +
 	"\x06backup\x18\x03 \x01(\v2\x15.lockvault.api.BackupR\x06backup\x120\n" +
-	"\areceipt\x18\x04 \x01(\v2\x16.lockvault.api.ReceiptR\areceipt\"(\n" +
+	"\areceipt\x18\x04 \x01(\v2\x16.lockvault.api.ReceiptR\areceipt\x12\"\n" +
+	"\fabsent_disks\x18\xb4[ \x03(\tR\vabsentDisks\"(\n" +
 	"\x0eReceiptRequest\x12\x16\n" +
 	"\x06backup\x18\x01 \x01(\fR\x06backup\"\xc0\x01\n" +
 	"\aReceipt\x12\x16\n" +

@@ -363,7 +363,9 @@ type CellReport struct {
 	WorstMissingShards uint32 `protobuf:"varint,9,opt,name=worst_missing_shards,json=worstMissingShards,proto3" json:"worst_missing_shards,omitempty"`
 	// The same, without the chunks and keys that are logged as lost at both sites. Nodes of 0.8.0 leave it out.
 	WorstBesidesLosses *uint32 `protobuf:"varint,10400,opt,name=worst_besides_losses,json=worstBesidesLosses,proto3,oneof" json:"worst_besides_losses,omitempty"`
-	LiveVoters         uint32  `protobuf:"varint,10,opt,name=live_voters,json=liveVoters,proto3" json:"live_voters,omitempty"`
+	// Some pack or key would not outlast the loss of a rack, although the cell's racks allow better.
+	Crowded    bool   `protobuf:"varint,11700,opt,name=crowded,proto3" json:"crowded,omitempty"`
+	LiveVoters uint32 `protobuf:"varint,10,opt,name=live_voters,json=liveVoters,proto3" json:"live_voters,omitempty"`
 	// The last cleanup cycle applied, and how long ago in nanoseconds.
 	Cycle    uint64 `protobuf:"varint,11,opt,name=cycle,proto3" json:"cycle,omitempty"`
 	CycleAge int64  `protobuf:"varint,12,opt,name=cycle_age,json=cycleAge,proto3" json:"cycle_age,omitempty"`
@@ -514,6 +516,13 @@ func (x *CellReport) GetWorstBesidesLosses() uint32 {
 		return *x.WorstBesidesLosses
 	}
 	return 0
+}
+
+func (x *CellReport) GetCrowded() bool {
+	if x != nil {
+		return x.Crowded
+	}
+	return false
 }
 
 func (x *CellReport) GetLiveVoters() uint32 {
@@ -684,7 +693,7 @@ const file_internal_protocol_api_status_proto_rawDesc = "" +
 	"\x05rival\x18\x99\a \x01(\bR\x05rival\x12\x15\n" +
 	"\x05doubt\x18\x90N \x01(\x04R\x05doubt\x12%\n" +
 	"\x0eno_urgent_room\x18\x91N \x01(\bR\fnoUrgentRoom\x12\x13\n" +
-	"\x04rift\x18\xccS \x01(\bR\x04rift\"\xcc\b\n" +
+	"\x04rift\x18\xccS \x01(\bR\x04rift\"\xe7\b\n" +
 	"\n" +
 	"CellReport\x12\x18\n" +
 	"\abackups\x18\x01 \x01(\x04R\abackups\x12!\n" +
@@ -702,7 +711,8 @@ const file_internal_protocol_api_status_proto_rawDesc = "" +
 	"\tlost_keys\x18\x8c\x01 \x01(\x04R\blostKeys\x12\x1c\n" +
 	"\theld_back\x18\xe6\x01 \x01(\x04R\bheldBack\x120\n" +
 	"\x14worst_missing_shards\x18\t \x01(\rR\x12worstMissingShards\x126\n" +
-	"\x14worst_besides_losses\x18\xa0Q \x01(\rH\x00R\x12worstBesidesLosses\x88\x01\x01\x12\x1f\n" +
+	"\x14worst_besides_losses\x18\xa0Q \x01(\rH\x00R\x12worstBesidesLosses\x88\x01\x01\x12\x19\n" +
+	"\acrowded\x18\xb4[ \x01(\bR\acrowded\x12\x1f\n" +
 	"\vlive_voters\x18\n" +
 	" \x01(\rR\n" +
 	"liveVoters\x12\x14\n" +

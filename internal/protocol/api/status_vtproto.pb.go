@@ -102,6 +102,7 @@ func (m *CellReport) CloneVT() *CellReport {
 	r.LostKeys = m.LostKeys
 	r.HeldBack = m.HeldBack
 	r.WorstMissingShards = m.WorstMissingShards
+	r.Crowded = m.Crowded
 	r.LiveVoters = m.LiveVoters
 	r.Cycle = m.Cycle
 	r.CycleAge = m.CycleAge
@@ -496,6 +497,20 @@ func (m *CellReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Crowded {
+		i--
+		if m.Crowded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xdb
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.WorstBesidesLosses != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.WorstBesidesLosses))
@@ -924,6 +939,9 @@ func (m *CellReport) SizeVT() (n int) {
 	}
 	if m.WorstBesidesLosses != nil {
 		n += 3 + protohelpers.SizeOfVarint(uint64(*m.WorstBesidesLosses))
+	}
+	if m.Crowded {
+		n += 4
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2376,6 +2394,26 @@ func (m *CellReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WorstBesidesLosses = &v
+		case 11700:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Crowded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Crowded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3865,6 +3903,26 @@ func (m *CellReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.WorstBesidesLosses = &v
+		case 11700:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Crowded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Crowded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -114,6 +114,8 @@ type Site struct {
 	MemoryBytes     uint64 `json:"memory_bytes"`
 	MostMemoryBytes uint64 `json:"most_memory_bytes"` // of one node
 
+	// crowded means that some data would not outlast the loss of a rack, although the racks allow better.
+	crowded bool
 	// onlyClosed means that FailuresTolerated is -1 for no other reason than ClosedCells.
 	onlyClosed bool
 }

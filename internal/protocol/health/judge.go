@@ -221,6 +221,7 @@ func (j *judge) node(s *Site, node *api.NodeStatus) {
 }
 
 func (s *Site) addCell(c *api.CellReport) {
+	s.crowded = s.crowded || c.Crowded
 	s.Backups += c.Backups
 	s.OpenUploads += c.OpenUploads
 	s.Restores += c.Restores
@@ -245,6 +246,9 @@ func (s *Site) addCell(c *api.CellReport) {
 func failuresTolerated(c *api.CellReport, nodes int) int {
 	quorum := min(nodes, vault.Voters)/2 + 1
 	tolerated := min(vault.CellFailures-int(c.WorstMissingShards), int(c.LiveVoters)-quorum)
+	if c.Crowded { // the full figure also promises that a rack may fail
+		tolerated = min(tolerated, vault.CellFailures-1)
+	}
 	if c.LostPacks+c.LostKeys > 0 {
 		tolerated = -1
 	}
@@ -306,6 +310,9 @@ func (j *judge) explainSite(s *Site) {
 	if s.DegradedPacks > 0 || s.DegradedKeys > 0 {
 		j.problem("%s has %s and %s short of a shard, to be repaired",
 			s.Name, human.Count(s.DegradedPacks, "pack"), human.Count(s.DegradedKeys, "backup key"))
+	}
+	if s.crowded {
+		j.problem("%s has over two shards of some data in one rack, and would not outlast its loss", s.Name)
 	}
 	if len(j.Problems) == before && s.FailuresTolerated < vault.CellFailures {
 		j.problem("%s has a cell that is short of voters or shards", s.Name)

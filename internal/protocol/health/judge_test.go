@@ -126,3 +126,17 @@ func TestACellThatCatchesUpWithItsTwinIsNotSaidToLackALeaderOrData(t *testing.T)
 	require.Contains(t, mixed.Advice.Risk, "Data is at risk")
 	require.Contains(t, mixed.Advice.Steps[0], "both hit")
 }
+
+func TestKE9_ASiteThatWouldNotOutlastARackIsNotHealthy(t *testing.T) {
+	judge := func(crowded bool) *Cluster {
+		report := &api.NodeReport{CaughtUp: true, FreeBytes: 1 << 40, Cell: &api.CellReport{LiveVoters: 7, Crowded: crowded}}
+		cell := &api.CellStatus{TwinAnswers: true, Nodes: slices.Repeat([]*api.NodeStatus{{Report: report}}, 8)}
+		site := &api.SiteStatus{Cells: []*api.CellStatus{cell}}
+		return Judge(&api.StatusReply{Sites: []*api.SiteStatus{site, site}}, time.Now())
+	}
+	require.True(t, judge(false).Healthy)
+	require.Equal(t, 2, judge(false).Sites[0].FailuresTolerated)
+	require.Equal(t, Degraded, judge(true).Verdict)
+	require.Equal(t, 1, judge(true).Sites[0].FailuresTolerated)
+	require.Contains(t, judge(true).Problems[0], "one rack")
+}

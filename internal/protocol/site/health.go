@@ -39,6 +39,8 @@ type Health struct {
 	// TwinLeader is the node that the twin last named as its leader, or 0.
 	TwinLeader atomic.Uint32
 
+	inDoubt atomic.Pointer[[]uint32]
+
 	mu   sync.RWMutex
 	last map[troubleOf]time.Time
 	down map[vault.NodeID]time.Time // since when

@@ -4,11 +4,14 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
+
+	"github.com/lockvault/lockvault/internal/base/vault"
 )
 
 // Placement returns the nodes of a cell that may take new shards, best first: live ones before the
 // rest and quick ones before slow, then spread over racks, then at random in proportion to free
 // space. One whose space is not known comes first, so that it becomes known. With no free, all are alike.
+// Only two nodes in doubt come before the other quick ones.
 // A live node that is leaving follows the other live ones, since its successor may not have started.
 func Placement(p Peers, free func(*Node) int64) []*Node { return placement(p, free, nil, nil) }
 
@@ -23,6 +26,7 @@ func placement(p Peers, free func(*Node) int64, former, sound []uint32) []*Node 
 		resort           int // 0 if it stays and is live, 1 if it is leaving, 2 if it is down
 		unproved, failed int // 0 or 1
 		surplus          int // 1 if a replacement there would crowd its rack
+		doubtful         int // 1 if enough nodes in doubt come before it
 		crowd            int
 		draw             float64
 	}
@@ -54,11 +58,20 @@ func placement(p Peers, free func(*Node) int64, former, sound []uint32) []*Node 
 	order := func(a, b candidate) int {
 		return cmp.Or(
 			cmp.Compare(a.resort, b.resort), cmp.Compare(a.surplus, b.surplus),
-			cmp.Compare(a.unproved, b.unproved), cmp.Compare(a.condition, b.condition),
+			cmp.Compare(a.unproved, b.unproved), cmp.Compare(a.condition, b.condition), cmp.Compare(a.doubtful, b.doubtful),
 			cmp.Compare(a.crowd, b.crowd), cmp.Compare(a.failed, b.failed), cmp.Compare(a.draw, b.draw),
 		)
 	}
 	slices.SortFunc(all, order)
+	if avoided, met := doubtsToAvoid(p), 0; len(avoided) > 0 {
+		for i := range all {
+			if slices.Contains(avoided, all[i].node.Id) {
+				all[i].doubtful = min(met/vault.CellFailures, 1)
+				met++
+			}
+		}
+		slices.SortFunc(all, order)
+	}
 	for i := range all {
 		for _, earlier := range all[:i] {
 			if rack := all[i].node.Rack; rack != "" && rack == earlier.node.Rack {

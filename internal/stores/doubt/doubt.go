@@ -3,9 +3,9 @@
 // holds is never a reason to destroy anything elsewhere (R14, R21).
 //
 // A node comes into doubt if its folders do not bear the stamp that its state folder remembers, or if it lacks shards
-// that are its own. Where no stamp is remembered, any other sign of a former disk does as well. The doubt is kept on
-// the disk. It ends after a week of the cell's logged run time, or on an administrator's word that the former disk is
-// gone for good.
+// that are its own, or if other nodes have seen it on a later disk. Where no stamp is remembered, any other sign of a
+// former disk does as well. The doubt is kept on the disk. It ends after a week of the cell's logged run time, or on an
+// administrator's word that the former disk is gone for good.
 package doubt
 
 import (
@@ -37,8 +37,8 @@ type Config struct {
 	FS vfs.FS
 	// Folders are those of the node's data and keys. They exist.
 	Folders []string
-	// Blank says that they lack something which every start leaves there.
-	Blank bool
+	// Lacking says that they lack something which every start leaves there, or which the mark has seen in them.
+	Lacking bool
 	// Mark remembers the stamp outside them. Without one, only a lack of shards raises doubt.
 	Mark   *highwater.Mark
 	Logger *slog.Logger
@@ -51,6 +51,9 @@ type Disk struct {
 	unvouched bool
 	// shown is a copy of stamp, for readers that must not wait for the disk.
 	shown atomic.Pointer[stamp]
+	// unheard says that a Witness has yet to ask other nodes. news rings for it when some node's doubt begins or ends.
+	unheard atomic.Bool
+	news    pace.Bell
 
 	mu       pace.Lock
 	stamp    stamp
@@ -61,8 +64,8 @@ type Disk struct {
 // Open compares the folders' stamps with the one that the mark remembers, and renews them.
 func Open(config Config) *Disk {
 	remembered, known := rememberedStamp(config.Mark)
-	d := &Disk{config: config, unvouched: !known}
-	isOther := !known && config.Blank && config.Mark.Value().Founded // earlier releases kept a mark, but no stamp
+	d := &Disk{config: config, unvouched: !known, news: pace.NewBell()}
+	isOther := !known && config.Lacking && config.Mark.Value().Founded // earlier releases kept a mark, but no stamp
 	for _, dir := range config.Folders {
 		found := readStamp(config.FS, dir)
 		isOther = isOther || known && !found.follows(remembered)
@@ -94,7 +97,10 @@ func (d *Disk) ID() uint64 {
 // InDoubt reports whether the node may be on the wrong disk.
 func (d *Disk) InDoubt() bool { return d.ID() != 0 }
 
-// NoteLack takes word that the node lacks shards that are its own.
+// IsProved reports whether the node is not in doubt, and has asked all who could put it there.
+func (d *Disk) IsProved() bool { return d == nil || !d.unheard.Load() && !d.InDoubt() }
+
+// NoteLack takes word that the node lacks something of its own, such as shards.
 func (d *Disk) NoteLack() {
 	if d == nil {
 		return
@@ -128,7 +134,7 @@ func (d *Disk) Accept(id uint64) error {
 		return vault.Errorf(vault.Unavailable, "note that the disk is accepted: %v", err)
 	}
 	d.stamp, d.accepted = accepted, true
-	d.shown.Store(&accepted)
+	d.show()
 	return nil
 }
 
@@ -153,12 +159,19 @@ func (d *Disk) Run(ctx context.Context, runTime func() time.Duration) {
 // renew goes on after a failure: a folder that has missed a change of disk is found out again at the next start.
 func (d *Disk) renew() {
 	d.stamp.Count++
-	d.shown.Store(new(d.stamp))
+	d.show()
 	err := d.save(d.stamp)
 	if err != nil && !d.unsaved {
 		d.config.Logger.Warn("the disk could not be stamped", "error", err)
 	}
 	d.unsaved = err != nil
+}
+
+func (d *Disk) show() {
+	before := d.shown.Swap(new(d.stamp))
+	if before != nil && (before.Left > 0) != (d.stamp.Left > 0) {
+		d.news.Ring()
+	}
 }
 
 // save has the mark remember a stamp only once every folder bears it.

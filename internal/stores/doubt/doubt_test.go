@@ -38,7 +38,7 @@ func (h host) start(disk vfs.FS) *doubt.Disk {
 		require.NoError(h, disk.MkdirAll(dir, 0o700))
 	}
 	return doubt.Open(doubt.Config{
-		FS: disk, Folders: folders, Blank: absent != nil, Mark: h.mark, Logger: slog.New(slog.DiscardHandler),
+		FS: disk, Folders: folders, Lacking: absent != nil, Mark: h.mark, Logger: slog.New(slog.DiscardHandler),
 	})
 }
 

@@ -50,27 +50,33 @@ func parseStamp(raw []byte) (s stamp, ok bool) {
 
 // readStamp takes a file that is absent, unreadable or damaged for none.
 func readStamp(disk vfs.FS, dir string) stamp {
-	file, err := disk.Open(disk.PathJoin(dir, FileName))
-	if err != nil {
-		return stamp{}
-	}
-	var raw [stampBytes + crc32.Size]byte
-	_, err = io.ReadFull(file, raw[:])
-	err = errors.Join(err, file.Close())
-	if err != nil || crc32.ChecksumIEEE(raw[:stampBytes]) != binary.BigEndian.Uint32(raw[stampBytes:]) {
-		return stamp{}
-	}
-	s, _ := parseStamp(raw[:stampBytes])
+	s, _ := parseStamp(readChecked(disk, disk.PathJoin(dir, FileName), stampBytes))
 	return s
 }
 
-// write overwrites the file in place, which a full disk allows.
-func (s stamp) write(disk vfs.FS, dir string) error {
-	file, err := disk.OpenReadWrite(disk.PathJoin(dir, FileName), vfs.WriteCategoryUnspecified)
+func (s stamp) write(disk vfs.FS, dir string) error { return writeChecked(disk, dir, FileName, s.encode()) }
+
+// readChecked returns what writeChecked has stored, or nil.
+func readChecked(disk vfs.FS, path string, size int) []byte {
+	file, err := disk.Open(path)
+	if err != nil {
+		return nil
+	}
+	raw := make([]byte, size+crc32.Size)
+	_, err = io.ReadFull(file, raw)
+	err = errors.Join(err, file.Close())
+	if err != nil || crc32.ChecksumIEEE(raw[:size]) != binary.BigEndian.Uint32(raw[size:]) {
+		return nil
+	}
+	return raw[:size]
+}
+
+// writeChecked overwrites a file of a fixed size in place, which a full disk allows.
+func writeChecked(disk vfs.FS, dir, name string, raw []byte) error {
+	file, err := disk.OpenReadWrite(disk.PathJoin(dir, name), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	raw := s.encode()
 	_, err = file.WriteAt(binary.BigEndian.AppendUint32(raw, crc32.ChecksumIEEE(raw)), 0)
 	return errors.Join(err, file.SyncData(), file.Close(), folder.Sync(disk, dir))
 }

@@ -27,7 +27,7 @@ const (
 )
 
 // isTrusted reports whether this node has compared its slots with the log, and is not in doubt.
-func (s *Service) isTrusted() bool { return s.audited.Load() && !s.Doubt.InDoubt() }
+func (s *Service) isTrusted() bool { return s.audited.Load() && s.Doubt.IsProved() }
 
 // noteAudit takes the outcome of a comparison of all the slots with the log. What a node loses once it has caught up
 // is rot, and no sign of another disk.
@@ -92,45 +92,69 @@ type replacedShard struct {
 
 // closable returns those of some shards whose successors open their keys from nodes that are not in doubt.
 // It retains the others.
-func (s *Service) closable(ctx context.Context, shards []replacedShard) (proved []secretName) {
+func (s *Service) closable(ctx context.Context, shards []replacedShard) []secretName {
 	if len(shards) == 0 {
 		return nil
 	}
 	// A node that is trusted now has been on one disk since it stored its shard of a wrap that was logged before.
-	trusted := s.provingNodes(ctx)
-	order := slices.DeleteFunc(s.askingOrder(), func(node vault.NodeID) bool { return !trusted[uint32(node)] })
+	proved, unproved := s.provedBy(ctx, s.trustedNodes(ctx), shards)
+
+	members, leaving := s.members(), s.isAboutToLeave()
+	var useless []replacedShard
+	for _, shard := range unproved {
+		if leaving || s.isBeyondUse(shard.name, members) {
+			useless = append(useless, shard)
+		} else {
+			s.retained.add(shard)
+		}
+	}
+	more, unproved := s.provedBy(ctx, members, useless)
+	for _, shard := range unproved {
+		s.retained.add(shard)
+	}
+	return append(proved, more...)
+}
+
+// isBeyondUse reports whether too few of a secret's holders are left to open it, whatever disks return. The cell never
+// reads a removed node's shards, and no erasure reaches them. So such a secret goes before a fourth holder can leave
+// with its shard, and so does every replaced shard of a node that is being dismissed. Any node may prove the successor.
+func (s *Service) isBeyondUse(name secretName, members nodeSet) bool {
+	holders := earlierWrap(s.wrapIn(s.backup(name.backup)), name.secret).GetNodes()
+	return len(holders) > 0 && !members.holdEnough(holders)
+}
+
+func (s *Service) members() nodeSet {
+	all := nodeSet{}
+	for _, node := range s.Peers.Members() {
+		all[node.Id] = true
+	}
+	return all
+}
+
+// provedBy sorts some shards by whether their successors open their keys from some nodes.
+func (s *Service) provedBy(
+	ctx context.Context, nodes nodeSet, shards []replacedShard,
+) (proved []secretName, unproved []replacedShard) {
+	order := slices.DeleteFunc(s.askingOrder(), func(node vault.NodeID) bool { return !nodes[uint32(node)] })
 	for some := range slices.Chunk(shards, idleRepairStep) {
 		var tried []replacedShard
 		var wanted []wrapOf
 		for _, shard := range some {
-			if trusted.holdEnough(shard.successor.GetNodes()) {
+			if nodes.holdEnough(shard.successor.GetNodes()) {
 				tried, wanted = append(tried, shard), append(wanted, wrapOf{shard.name.backup, shard.successor})
 			} else {
-				s.retained.add(shard)
+				unproved = append(unproved, shard)
 			}
 		}
 		for i, got := range s.collectFrom(ctx, order, wanted) {
 			if shard := tried[i]; s.opensWith(shard.name.backup, shard.successor, got) {
 				proved = append(proved, shard.name)
 			} else {
-				s.retained.add(shard)
+				unproved = append(unproved, shard)
 			}
 		}
 	}
-	return proved
-}
-
-// provingNodes returns those whose shards of a successor count. A node that is being dismissed takes any node's: its
-// own shards will be of no use to the cell, whatever disks return, and no erasure would reach them.
-func (s *Service) provingNodes(ctx context.Context) nodeSet {
-	if !s.isAboutToLeave() {
-		return s.trustedNodes(ctx)
-	}
-	all := nodeSet{}
-	for _, node := range s.Peers.Members() {
-		all[node.Id] = true
-	}
-	return all
+	return proved, unproved
 }
 
 // retainsAny reports whether this node retains a shard that matters, and is worth waiting for. That of a lost key is
@@ -196,8 +220,10 @@ func (r *retained) copied() map[secretName]catalog.Placement {
 	return maps.Clone(r.shards)
 }
 
-// watchRetained has each retained shard examined again once enough of its successor's holders are trusted.
+// watchRetained has each retained shard examined again once enough of its successor's holders are trusted, or the
+// cell's members have changed.
 func (s *Service) watchRetained(ctx context.Context) {
+	members := s.members()
 	for pause := retainedPause; pace.Sleep(ctx, pause); {
 		if s.retained.count() == 0 {
 			select {
@@ -207,13 +233,15 @@ func (s *Service) watchRetained(ctx context.Context) {
 			continue
 		}
 		trusted := s.trustedNodes(ctx)
-		began := time.Now()
+		began, before := time.Now(), members
+		members = s.members()
+		reshaped := !maps.Equal(before, members)
 		var gone []secretName
 		var due []vault.BackupID
 		for name, holders := range s.retained.copied() {
 			if !slices.Contains(s.slots.secrets(name.backup), name.secret) {
 				gone = append(gone, name)
-			} else if trusted.holdEnough(holders[:]) {
+			} else if reshaped || trusted.holdEnough(holders[:]) {
 				due = append(due, name.backup)
 			}
 		}

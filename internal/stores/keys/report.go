@@ -120,6 +120,7 @@ func (s *Service) reportRepairs(report *api.NodeReport) {
 	if cell == nil {
 		return
 	}
+	cell.Crowded = cell.Crowded || s.crowdedKeys.Load() > 0
 	worst := 0
 	if cell.DegradedKeys = uint64(s.strandedKeys.Load()); cell.DegradedKeys > 0 {
 		worst = int(s.worstMissing.Load())

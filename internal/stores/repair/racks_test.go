@@ -60,12 +60,14 @@ func TestKE9_ShardsThatHadToCrowdARackAreNamedAndSpreadAgain(t *testing.T) {
 		require.Zero(c, c.Report(0).Cell.DegradedPacks)
 		require.Positive(c, crowded(c))
 		require.Contains(c, warnings(), "over two shards in one rack")
+		require.True(c, c.Report(0).Cell.Crowded)
 
 		c.Start(6)
 		c.Start(7)
 		time.Sleep(time.Minute)
 		require.Zero(c, crowded(c))
 		require.Empty(c, warnings())
+		require.False(c, c.Report(0).Cell.Crowded)
 		c.MustBeWhole(0, all)
 	})
 }

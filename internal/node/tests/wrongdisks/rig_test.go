@@ -4,7 +4,6 @@
 package wrongdisks
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -37,12 +36,7 @@ func inWard(t *testing.T, level vault.Level, test func(*ward)) {
 	atLevel := func(m *site.Map) { m.Settings.FormatLevel = uint32(level) }
 	nodetest.WithSteeredMap(t, 1, atLevel, func(t *testing.T, s *nodetest.Steered) {
 		w := &ward{Steered: s, right: map[*nodetest.Machine]*disktest.Disk{}}
-		for i := range 20 {
-			options := client.BackupOptions{Source: fmt.Sprint("source-", i)}
-			saved, err := s.Client("").Backup(t.Context(), nodetest.Noise(uint64(i), backupBytes), options)
-			require.NoError(t, err)
-			w.ids = append(w.ids, saved.ID)
-		}
+		w.saveMore(20)
 		test(w)
 	})
 }
