@@ -38,6 +38,9 @@ var (
 
 func (s *Service) registerMarks() {
 	markCall.Handle(s.Server, func(context.Context, *vault.Identity, *Nothing) (*Marks, error) {
+		if s.estranged.Load() {
+			return nil, errEstranged
+		}
 		// Key shards may outlive both the data folder and the state folder.
 		kept := s.Mark.Value()
 		marks := marksAt(kept.Max(highwater.Level{Founded: s.keys.InUse()}))

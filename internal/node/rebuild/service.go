@@ -64,6 +64,7 @@ type Config struct {
 	Settings  interface {
 		Refresh(ctx context.Context, from wire.Caller) error
 		MarkFork(ctx context.Context) error
+		IsEstranged(ctx context.Context) bool
 		Made(d *escrow.Deposit) bool
 		Void(ctx context.Context, deposits []*escrow.Deposit) (command []byte, err error)
 	}
@@ -113,6 +114,7 @@ type Service struct {
 	wasCovered atomic.Bool            // the marks that were last shown cover all that was acknowledged
 	tookWord   atomic.Bool            // a forced start has stood in for marks
 	gotPardon  atomic.Bool            // an operator has given this node an accept-old, in this life
+	estranged  atomic.Bool            // most of its cell has a history that this node's cannot be merged with
 	wasBehind  atomic.Bool            // as leader, it found the twin ahead, or cell 0 behind
 	spare      atomic.Bool            // as leader, it found that no backup needs what the cell has yet to copy
 	progress   atomic.Pointer[string] // what the leader is doing or waiting for
@@ -223,6 +225,9 @@ func (s *Service) Report(report *api.NodeReport) {
 	report.TookAlone = s.Mark.Value().Alone > 0 && s.Peers.Map().Level() >= vault.GuardLevel
 	if report.Cell != nil {
 		report.Cell.MarksNeeded = s.marksNeededHere()
+	}
+	if s.estranged.Load() {
+		report.Problems, report.Rift = append(report.Problems, estrangedProblem), true
 	}
 	if problem := s.twinLacks.Load(); problem != nil {
 		report.Problems = append(report.Problems, *problem)

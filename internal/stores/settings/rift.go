@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -77,6 +79,28 @@ func checkNodes(own, sent *site.Map, here vault.Site, sender vault.NodeID) error
 	}
 	named := strings.Join(names[:min(len(names), maxNamed)], ", ")
 	return fmt.Errorf("%w: %d in all, among them %s", errOtherNodes, len(names), named)
+}
+
+// IsEstranged reports whether most of this node's cell has a map that its own cannot be merged with.
+func (s *Service) IsEstranged(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, retryInterval)
+	defer cancel()
+	var asking sync.WaitGroup
+	var others atomic.Int32
+	members := s.config.Peers.Members()
+	for _, member := range members {
+		asking.Go(func() {
+			reply, err := fetchMethod.Call(ctx, s.config.Peers.Node(member.NodeID()), s.having())
+			if err != nil || reply.Map == nil || reply.Map.Check() != nil {
+				return
+			}
+			if IsRift(s.checkMergeable(member.NodeID(), reply.Map)) {
+				others.Add(1)
+			}
+		})
+	}
+	asking.Wait()
+	return int(others.Load()) > len(members)/2
 }
 
 // haveParted reports whether each of two maps has a change that the other lacks. Either may be nil.

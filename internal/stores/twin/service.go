@@ -122,6 +122,8 @@ type Service struct {
 	site      vault.Site
 	cell      vault.CellID
 	began     time.Time
+	// servesFrom is the index of the log at which this node began to serve.
+	servesFrom atomic.Uint64
 
 	relays      *batch.Batcher[*catalog.Command, *catalog.Result]
 	decisions   *batch.Batcher[*catalog.Command, *catalog.Result]

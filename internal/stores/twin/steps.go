@@ -1,6 +1,7 @@
 package twin
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 
@@ -120,6 +121,9 @@ func (s *Service) Abort(ctx context.Context, id vault.BackupID) error {
 	return err
 }
 
+var errLostCheckpoint = vault.Errorf(vault.Unavailable,
+	"the site has restarted during the backup, and lacks some of what it had taken: run the backup again")
+
 // UnlessBehind lets a denial stand only if it was judged by all of the upload's checkpoints.
 // This replica may have lacked the last, and the client no longer has the grants that went into it.
 func (s *Service) UnlessBehind(ctx context.Context, u *catalog.Upload, denial error) error {
@@ -132,6 +136,10 @@ func (s *Service) UnlessBehind(ctx context.Context, u *catalog.Upload, denial er
 	}
 	if now.Checkpoints != u.Checkpoints {
 		return catalog.StaleCheckpoint(u.ID())
+	}
+	// No twin hears of a checkpoint that is taken alone, so none can tell that older disks have lost one.
+	if now.MayPark && now.Began <= s.servesFrom.Load() {
+		return cmp.Or(s.Abort(ctx, u.ID()), errLostCheckpoint)
 	}
 	return denial
 }

@@ -31,6 +31,7 @@ type touch struct{ sent, date time.Time }
 
 // KeepInTouch calls the twin until ctx ends.
 func (s *Service) KeepInTouch(ctx context.Context) {
+	s.servesFrom.Store(s.config.Log.Applied())
 	beginCounting := sync.OnceFunc(s.separation.begin)
 	for gap := 0; ctx.Err() == nil; gap++ {
 		next := time.After(pace.ToBeat(touchGap))

@@ -79,3 +79,38 @@ func TestTK5_ALateNodeDropsNoNodesOfAClusterOnImages(t *testing.T) {
 		}
 	})
 }
+
+func TestTK7_ARefusedNodeKeepsNoCellClosed(t *testing.T) {
+	for name, abandoned := range map[string]uint64{"as its leader": 0, "by its mark": 20} {
+		t.Run(name, func(t *testing.T) {
+			inHospital(t, 1, func(t *testing.T, h *hospital) {
+				old, images := h.copyFile(), h.CopyDisks(h.Machines)
+				require.NoError(t, h.rotate(h.Ctx, client.RotateOptions{}))
+				for seed := range abandoned {
+					h.backUp(h.Client(""), "pc", 100+seed)
+				}
+				clear(h.saved)
+				newer := h.CopyDisks(h.Machines)[0]
+				h.PutBack(h.Machines, images)
+				h.Secrets = old
+				h.Boot(h.Machines)
+				h.Healthy()
+				h.Boot(h.Reshape(h.WithNodes(new(client.Reshaping), nodetest.East, 0, 3)))
+				h.Healthy()
+				h.backUp(h.Client(""), "pc", 1)
+				h.bring(0, newer)
+
+				h.Halt(h.Machines)
+				h.Boot(h.Machines)
+				time.Sleep(time.Minute)
+				h.backUp(h.Client(""), "pc", 2)
+				for _, name := range nodetest.SiteNames {
+					for id, seed := range h.saved {
+						nodetest.Restores(t, h.Client(name), id, nodetest.NoiseBytes(seed, backupBytes))
+					}
+				}
+				h.RequireProblem("west", "east-0: It has another history")
+			})
+		})
+	}
+}

@@ -9,11 +9,10 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/tools/disktest"
-	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
-func TestKnownBug_NR3_ABackupThatIsBeingParkedIsDeniedAfterOldDisks(t *testing.T) {
+func TestNR3_ABackupThatIsBeingParkedIsNotDeniedAfterOldDisks(t *testing.T) {
 	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
 		east, ended := c.At(nodetest.East), make(chan error, 1)
 		c.Cut()
@@ -39,6 +38,7 @@ func TestKnownBug_NR3_ABackupThatIsBeingParkedIsDeniedAfterOldDisks(t *testing.T
 		nodetest.Join(east, c.At(nodetest.West))
 		time.Sleep(nodetest.SettleTime)
 		require.NoError(t, feed.Close())
-		knowntest.Expect(t, client.KindOf(<-ended) != client.Denied, "a fault is never blamed on the credential")
+		require.ErrorIs(t, <-ended, client.Unavailable)
+		require.Zero(t, c.Recorded("east", "denied"))
 	})
 }
