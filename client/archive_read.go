@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"iter"
+	"slices"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/archive"
@@ -33,6 +34,16 @@ func OpenArchive(dir string, key *ArchiveKey) (_ *ArchiveFolder, failure error) 
 	sealed := reader.Seal.Archive.Sealed()
 	sealed.State = api.Archive_WRITTEN
 	return &ArchiveFolder{Archive: archiveOf(sealed), Cluster: reader.Cluster, reader: reader}, nil
+}
+
+// ConfirmArchive reports whether the cluster has this very archive on record. A master secret that has been
+// replaced can still seal one, so after a rotation only the cluster can vouch for it (R32). It knows only the last
+// archive of each name.
+func (c *Client) ConfirmArchive(ctx context.Context, folder *ArchiveFolder) (confirmed bool, failure error) {
+	defer giveKind(&failure)
+	known, err := c.Archives(ctx)
+	isThis := func(a *Archive) bool { return a.Digest == folder.Digest }
+	return slices.ContainsFunc(known, isThis), err
 }
 
 // Close closes its files.

@@ -462,3 +462,8 @@ Two tests began to run `node accept-disk` before they counted key shards, since 
 | `TestR14_AGroupThatIsLostWithALog...` | The lost group's shards had to go only after the disks were accepted. | They must go, or stay, within the same minute before that. The exact count follows. |
 
 Neither notices a node that is in doubt for no reason. The tests of `stores/doubt` and `node/tests/wrongdisks` do that.
+
+## A doubtful backup in the recorded check
+
+One run of the outage check failed with `wrong-exit-code` on programs that had not changed. A job's first backup was saved while its site went back to old disks, and was marked as doubtful, as one is if a check has to be skipped. `last-normal` then rightly exited 2.
+The client of two jobs now asks for `latest` after such a mark. The judge reports the mark itself unless a fault that is not mild overlapped the backup, which it did not look at before. Nobody else has checked this change yet.

@@ -13,17 +13,21 @@ def two_jobs(run: Run, rng: random.Random) -> float:
     """`--job` gives that job's newest backup, and without it `last-normal` and `lock latest` give none."""
     own, newest = Solo(run, rng, "two-jobs"), {}
     turns = [*JOBS, *rng.choices(list(JOBS), k=rng.randrange(3))]
+    names: tuple[str, ...] = ("latest", "last-normal")
     files.write(f"{own.top}/archive/old", "old")
     for turn, job in enumerate(turns):
         files.write(f"{own.top}/turn", str(turn))
-        if own.save(own.top, "--job", job, *JOBS[job])["rc"] != 0:
+        saved = own.save(own.top, "--job", job, *JOBS[job], ordinary=True)
+        if saved["rc"] != 0:
             shutil.rmtree(own.top)
             return 1
+        if saved["out"].get("doubtful"):  # `last-normal` then rightly refuses, and the judge demands a fault
+            names = ("latest",)
         newest[job] = str(turn)
         run.stop.wait(rng.random() * run.args.pace)
     shutil.rmtree(own.top)
     for job, wanted in newest.items():
-        name = rng.choice(("latest", "last-normal"))
+        name = rng.choice(names)
         own.expect(own.read("cat", name, "turn", "--source", own.source, "--job", job), "Z7-wrong-job", wanted)
     for event in (
         own.read("cat", "last-normal", "turn", "--source", own.source, refusable=True),

@@ -55,6 +55,8 @@ def kind_of_wrong_exit(h: History, e: Event) -> str | None:
         return "wrong-exit-code"
     if rc == 0 and e.get("unparsed"):
         return "M8-json"
+    if rc == 0 and e.get("ordinary") and e["out"].get("doubtful") and h.only_mild_during(e):
+        return "doubtful-for-no-reason"  # only a fault that keeps it from being compared may cause that
     if rc == 6 and e.get("empty") and h.only_mild_during(e):
         return "M21-empty"
     if rc == 6 and op in ("backup", "lock", "hold", "release", "erase", "redact"):

@@ -65,9 +65,12 @@ func (a *app) archiveListCommand() *cobra.Command {
 
 func (a *app) archiveVerifyCommand() *cobra.Command {
 	return a.readingArchive(&cobra.Command{
-		Use:     "verify DIR --key FILE",
-		Short:   "Read every byte of an archive, without a cluster",
-		Long:    `Checks both sites' signatures, every file, and that each backup is whole. It exits 1 on damage, and names the files and the backups.`,
+		Use:   "verify DIR --key FILE",
+		Short: "Read every byte of an archive, without a cluster",
+		Long: `Checks both sites' signatures, every file, and that each backup is whole. It exits 1 on damage, and names the files and the backups.
+
+A master secret that has been replaced can still sign. So with a config that knows of such a change it also
+asks the cluster, and says whether that has the archive on record.`,
 		Example: `  lockvault archive verify /mnt/tape/jan --key vault.key`,
 		Args:    cobra.ExactArgs(1),
 	}, func(ctx context.Context, folder *client.ArchiveFolder, _ []string) error {
@@ -79,9 +82,11 @@ func (a *app) archiveVerifyCommand() *cobra.Command {
 		for _, problem := range found.Problems {
 			a.note("%s", problem)
 		}
+		confirmed, ruling := a.confirmArchive(ctx, folder)
 		err := a.print(map[string]any{
 			"name": folder.Name, "created": folder.Created, "digest": folder.Digest, "cluster": folder.Cluster, "files": found.Files,
 			"bytes": found.Bytes, "backup_count": folder.Backups, "problems": orEmpty(found.Problems), "damaged": orEmpty(found.Damaged),
+			"confirmed": confirmed,
 		}, func(w io.Writer) {
 			for _, id := range found.Damaged {
 				human.Printf(w, "Backup %s cannot be restored whole.\n", id)
@@ -91,12 +96,31 @@ func (a *app) archiveVerifyCommand() *cobra.Command {
 					human.Name(folder.Name), human.Time(folder.Created), human.Count(folder.Backups, "backup"), human.Bytes(found.Bytes))
 			}
 			human.Printf(w, "Both sites have signed it. Compare these with what its writing printed:\n  digest   %s\n  cluster  %s\n", folder.Digest, folder.Cluster)
+			human.Printf(w, "%s", ruling)
 		})
 		if verdict != nil {
 			return verdict
 		}
 		return err
 	})
+}
+
+// confirmArchive asks the cluster, if there is a config and its master secret has been changed. The line is empty if not.
+func (a *app) confirmArchive(ctx context.Context, folder *client.ArchiveFolder) (confirmed bool, line string) {
+	if !a.knowsOfRotation() {
+		return false, ""
+	}
+	c, err := a.connect()
+	if err == nil {
+		confirmed, err = c.ConfirmArchive(ctx, folder)
+	}
+	if err != nil {
+		a.note("the cluster could not be asked: %s", human.Line(err.Error()))
+	}
+	if confirmed {
+		return true, "The cluster confirms it.\n"
+	}
+	return false, "Unconfirmed: a master secret that has been replaced could have sealed it.\n"
 }
 
 func (a *app) archiveRestoreCommand() *cobra.Command {

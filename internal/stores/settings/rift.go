@@ -41,6 +41,9 @@ func (s *Service) checkMergeable(sender vault.NodeID, sent *site.Map) error {
 	err := s.checkSecret(sent)
 	if err == nil && !s.config.MergeHistories {
 		err = checkNodes(s.Map(), sent, s.config.Peers.Self().SiteID(), sender)
+		if err == nil {
+			err = refuseToDrop(s.running(droppedByMerge(s.Map(), sent)))
+		}
 	}
 	if !IsRift(err) {
 		return err
@@ -70,8 +73,45 @@ func checkNodes(own, sent *site.Map, here vault.Site, sender vault.NodeID) error
 		ours = slices.DeleteFunc(ours, func(n *site.Node) bool { return n.SiteID() != here })
 		theirs = slices.DeleteFunc(theirs, func(n *site.Node) bool { return n.SiteID() == here })
 	}
+	return refuseToDrop(slices.Concat(ours, theirs))
+}
+
+// droppedByMerge returns the nodes of either map that a merge would drop, at whichever site.
+func droppedByMerge(own, sent *site.Map) []*site.Node {
+	if !haveParted(own, sent) || areTwoClusters(own, sent) {
+		return nil
+	}
+	made := meet(own, sent)
+	return slices.Concat(droppedBy(made, own), droppedBy(made, sent))
+}
+
+// running returns those of some nodes that answer. checkNodes takes a site to run on the machines of one history.
+// A node of the other that still answers there shows a mix, in which neither history need have a whole site.
+func (s *Service) running(nodes []*site.Node) []*site.Node {
+	if len(nodes) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), retryInterval)
+	defer cancel()
+	var asking sync.WaitGroup
+	found := make([]*site.Node, len(nodes))
+	for i, n := range nodes {
+		asking.Go(func() {
+			to, done := s.config.Dial(n)
+			defer done()
+			reply, err := fetchMethod.Call(ctx, to, new(FetchRequest))
+			if err == nil && reply.Map != nil && sameMachine(n, reply.Map.Node(n.NodeID())) {
+				found[i] = n
+			}
+		})
+	}
+	asking.Wait()
+	return slices.DeleteFunc(found, func(n *site.Node) bool { return n == nil })
+}
+
+func refuseToDrop(nodes []*site.Node) error {
 	var names []string
-	for _, n := range slices.Concat(ours, theirs) {
+	for _, n := range nodes {
 		names = append(names, n.Name)
 	}
 	if len(names) == 0 {

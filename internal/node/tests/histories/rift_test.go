@@ -216,6 +216,30 @@ func TestNO2_HistoriesAreMergedIfEachSiteKeepsItsNodes(t *testing.T) {
 	})
 }
 
+// The nodes that the other history had replaced run on, so west is a mix of both histories' machines.
+func TestNO2_NoMergeDropsANodeThatRuns(t *testing.T) {
+	t.Parallel()
+	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {
+		const replaced = 3
+		both := fork(s, replacing(s, nodetest.West, replaced), func() { s.SetPolicy(1000*time.Hour, 0) })
+		other, live := both[0], both[1]
+		s.Secrets = live.secrets
+		live.start(s, nodetest.East)
+		west := live.start(s, nodetest.West)
+		s.Healthy()
+		s.Halt(west[replaced:])
+		other.start(s, nodetest.West)
+		time.Sleep(nodetest.SettleTime)
+
+		m, err := s.Client("east").Shape(t.Context())
+		require.NoError(t, err)
+		for _, running := range west[:replaced] {
+			require.NotNil(t, m.Node(running.Config.ID))
+		}
+		live.requireRestores(s, "east")
+	})
+}
+
 func TestNO2_AnOperatorCanHaveHistoriesMergedThatDifferByFewNodes(t *testing.T) {
 	t.Parallel()
 	nodetest.WithSteered(t, 1, func(t *testing.T, s *nodetest.Steered) {

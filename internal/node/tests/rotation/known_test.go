@@ -1,7 +1,6 @@
 package rotation
 
 import (
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -33,34 +32,6 @@ func TestKnownBug_AR4_ASiteOfFedImagesCarriesAnErasureAndAQuotaPastARotation(t *
 		_, gone := officer.Describe(h.Ctx, id)
 		t.Logf("%d quotas have crossed, and asking for the backup gives: %v", len(quotas), gone)
 		knowntest.Expect(t, len(quotas) == 0 && gone == nil, "nothing that a replaced secret has done costs a backup")
-	})
-}
-
-func TestKnownBug_AR11_AnArchiveThatAReplacedSecretHasSealedPassesForTheClusters(t *testing.T) {
-	inHospital(t, 1, func(t *testing.T, h *hospital) {
-		h.Save("east", "pc")
-		keyFile := filepath.Join(t.TempDir(), "vault.key")
-		recipient, err := client.GenerateArchiveKey(keyFile)
-		require.NoError(t, err)
-		key, err := client.ReadArchiveKey(keyFile)
-		require.NoError(t, err)
-		write := func(dir string) {
-			options := client.ArchiveOptions{Sources: []string{"*"}, All: true, Recipient: recipient}
-			h.Must(h.Client("").WriteArchive(h.Ctx, "jan", dir, options))
-		}
-		forgedDir, trueDir := t.TempDir(), t.TempDir()
-		h.inACopy(func(*config.Cluster) { write(forgedDir) })
-		write(trueDir)
-
-		genuine, err := client.OpenArchive(trueDir, key)
-		require.NoError(t, err)
-		defer genuine.Close()
-		forged, err := client.OpenArchive(forgedDir, key)
-		if err == nil {
-			defer forged.Close()
-		}
-		told := err != nil || forged.Cluster != genuine.Cluster
-		knowntest.Expect(t, told, "a seal shows whether the master secret in force has made it")
 	})
 }
 
