@@ -45,14 +45,31 @@ I then let the node take those shards with it, which put erased keys on removed 
 
 I trusted every node that remembered no stamp, as a new one. An upgraded node remembers none either, and nor does one that has lost its state folder ([TK2](bugs/TK2-upgrade-onto-empty-folders.md)).
 
+## What the machine itself cannot tell
+
+An image of a whole machine has a stamp that matches its state folder, and a node that comes from 0.8.0 has no stamp. If either had been down long enough to lack no shard, it was trusted. In tests of both, a site was left with two or three shards of a key.
+
+| Option | Verdict |
+| --- | --- |
+| The leader notices that a follower has lost entries which it had acknowledged | Only reasoned. An election forgets that, and a rolling restart has elections. |
+| Each node's count in the log | Only reasoned. It is an entry for each node every few minutes, and it goes back when most voters do. |
+| The nodes of a cell and its twin remember each other's counts | Chosen for images, from level 5. One node that has not gone back is enough. The same messages say who is in doubt, which [placement](bugs/WD1-backup-made-on-wrong-disks.md) and `erase` need. |
+| Doubt every upgraded node | Only reasoned. Each upgrade would stop merging and rotations for a week. |
+| Compare an upgraded node's log with the packs that its own mark has counted | Chosen for upgrades, at any level. Commits would not do, since other nodes raise that count ahead of the log. |
+
+After a crash a node does not know that its last entries were committed, so the comparison allows for them. I first allowed 64 packs for each entry, and the test's old copies passed. It now allows one for each command of the pack directory, which is exact.
+
+The counts cost each node eight calls and about eight small synced writes in five minutes. After a start it is not trusted until three cellmates have answered. Commits pay nothing.
+The tests are in `node/tests/wrongdisks/images_test.go`, and all but the control fail without the change.
+
 ## Limits
 
-- A node that an operator removes destroys its shards of kept secrets, so the right disks may then have too few. One that is down takes them with it.
-- A node that remembers no stamp, and starts on an old copy of its own disk, is in doubt only if it lacks shards.
-- A backup that is made meanwhile has shards only on the wrong disks.
+- A node that an operator removes destroys its shards of kept secrets, so the right disks may then have too few. [One that is down](bugs/TK6-removed-nodes-keep-erased-keys.md) takes them with it.
+- An image that is under five minutes old, with no restart since, passes for the machine. So does any image below level 5, or if all sixteen nodes go back together.
+- An upgraded node's old copy passes if no pack has been stored since it was made, or if the state folder is as old or lost.
+- A backup that is made on [five wrong disks](bugs/WD1-backup-made-on-wrong-disks.md) has too few shards elsewhere.
 - A node of 0.8.0 still destroys its shard at the switch. Below level 3 the log carries no earlier wraps.
-- An image of a whole machine brings its own state folder, and so is in doubt only if it lacks shards.
-- A kept secret can have four shards on discarded disks, which no erasure reaches. `status` names the nodes in doubt, and the runbook asks for `accept-disk` before the next swap.
+- A kept secret can have four shards on discarded disks, which no erasure reaches. `status` and `erase` name the nodes in doubt, and the runbook asks for `accept-disk` before the next swap.
 
 ## The recorded check
 

@@ -22,10 +22,12 @@ A history has all its backups at both sites. So it is enough that each map keeps
 
 - A check of merges seemed enough. But if the live history has not changed its map, the abandoned one's is simply newer, and is taken up with no merge. A test with that one difference still lost 9 packs and 6 keys. Only the date would have parted the maps, after a day. So a start of cell 0 at both sites at once now adds a step to the map (`rebuild/fork.go`). It first takes up what the other cells have, since they may not have gone back.
 - Two cells that refuse each other seemed idle. Each try woke the other at once, and a test of 11 s took over 80. They now pause, as two cells on old disks do.
+- I took each site to run on one history's machines. In a mix, a node of one site merged with a node of the other, and dropped nodes that were running there. A node now first calls each one that a merge would drop, and refuses if any answers. That costs up to a second, and only when two histories meet.
 
 ## What remains
 
 - The operator must choose, and backups stop until then. With two secrets the only way to keep both histories' backups is to restore and save them again, which loses their dates.
 - The step is made once all cells of the site have answered, a moment after the first backups can commit. Below level 5 it is not made.
-- A merge can still drop nodes if both sites run on a mix of both histories' machines, or if the abandoned history had replaced the live site or its cell 0 as lost.
+- A merge can still drop nodes that are down while both sites run on a mix of both histories' machines.
+- It also does so if the abandoned history had replaced the live site or its cell 0 as lost. A site that was rightly replaced can have just such a map, and must hear that it is retired, or it would serve erased backups for ever. `TestKnownBug_NO2_` shows that.
 - If only the cells 0 went back, and changed the map while a newer cell was down, that cell's map can be refused for nodes that are long gone. `--merge-histories` ends that.

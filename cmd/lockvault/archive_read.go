@@ -105,7 +105,8 @@ asks the cluster, and says whether that has the archive on record.`,
 	})
 }
 
-// confirmArchive asks the cluster, if there is a config and its master secret has been changed. The line is empty if not.
+// confirmArchive asks the cluster, if there is a config and its master secret has been changed.
+// The line is empty if not.
 func (a *app) confirmArchive(ctx context.Context, folder *client.ArchiveFolder) (confirmed bool, line string) {
 	if !a.knowsOfRotation() {
 		return false, ""

@@ -70,8 +70,8 @@ func yesFlag(command *cobra.Command) *bool {
 // erased by now, so a failure must not read as a failure to erase it.
 func (a *app) keepReceipt(path string, receipt *client.Receipt) string {
 	if len(receipt.AbsentDisks) > 0 {
-		a.note("the erasure has not reached the former disks of %s, which may have shards of the key: wipe or destroy them",
-			strings.Join(receipt.AbsentDisks, ", "))
+		a.note("the erasure has not reached the former disks of %s, which may have shards of the key: "+
+			"wipe or destroy them", strings.Join(receipt.AbsentDisks, ", "))
 	}
 	path, err := saveReceipt(path, receipt)
 	if err != nil {

@@ -1,6 +1,6 @@
 # AR11: A replaced secret signed a receipt for a backup that restores
 
-Fixed for receipts, in the client. Archives' seals are as before.
+Fixed, in the client.
 
 **Found by** a tester (a model), on real programs. It had been listed as a limit.
 
@@ -18,8 +18,10 @@ Fixed for receipts, in the client. Archives' seals are as before.
 
 With `--ca` it calls no node, and says so. `--json` has `confirmed`.
 
-**Not fixed.** An archive's seal is checked without a cluster, against the authorities that it names, and is not marked. What an export says of its case, beyond its receipts, is not confirmed. A config that has not reached the cluster since the rotation asks nobody. `TestKnownBug_AR11_` shows the seal.
+`archive verify` likewise asks whether the cluster has the archive's digest on record, and otherwise marks it as unconfirmed. What an export says of its case is always marked so, since the case may have changed since.
 
-**Test.** `TestAR11_TheClusterConfirmsOnlyItsOwnReceipts`.
+**Limits.** Without a config that knows of the rotation, nothing is asked or marked. The cluster knows only the last archive of each name.
+
+**Tests.** `TestAR11_TheClusterConfirmsOnlyItsOwnReceipts` and `TestAR11_TheClusterConfirmsOnlyItsOwnArchives`. The second replaces an expected failure that asked the seal alone to tell, which it cannot.
 
 **Cost.** After a rotation, a call for each receipt, and one wait if the cluster does not answer.

@@ -16,6 +16,6 @@ Fixed for single nodes. The map is guarded at any format level, and the log and 
 
 **Tests.** In `node/tests/rotation/images_test.go`. `TestAR4_AnOldImageCarriesNothingPastARotation` has the thief set a policy and a quota, place and release holds, revoke a machine and erase a backup. `TestAR4_WhatOneSiteTookAloneDuringARotationSurvives` guards against voiding too much.
 
-**Not fixed.** A thief who has fed most of a cell 0 has written its log, and his erasures and records are merged as any history's are. `TestKnownBug_AR4_` shows that. An honest site on images leaves the same log, so voiding it would lose confirmed backups. The design lists the lesser gaps.
+**Not fixed.** A thief who has fed most of a cell 0 has written its log, and his erasures and records are merged as any history's are. `TestKnownBug_AR4_` shows that. An honest site on images leaves the same log, so voiding it would lose confirmed backups. One step is left to try: to hold back such a log's removals, as the last guard does, until an officer rules. That needs the log to note where its map gave way. The design lists the lesser gaps.
 
 **Cost.** After a rotation, a node of cell 0 decodes its logged map once more each time that it reads the log's records.

@@ -13,3 +13,5 @@ Fixed. The code that skips a node names it in its reply.
 **Tests.** `TestKE5_ACheckNamesANodeWhoseShardsItDidNotRead` and `TestKE5_CleanupAndCheckNameANodeThatIsDown`.
 
 **Cost.** Four fields in replies. A node of 0.8.0 names nobody, so the new client names nobody for it. `check --site` no longer names nodes of the other site.
+
+**The tester's script** could not tell in two later runs, and that hides no bug. It gives that verdict only after the check has named the frozen node, if the check has also ended within 3 s, as it does on many cores. On three cores the check took 3.9 s, named the node, and the script passed.

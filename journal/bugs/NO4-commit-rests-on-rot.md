@@ -22,6 +22,12 @@ So a night that read what it reuses would cost nearly a first backup, about 28 t
 | --- | --- |
 | Read every reused chunk at each commit | The cost above. And rot a moment after that read leaves the same state. |
 | Read only what no scrub has passed lately | Any age that spares the night its reads lets newer rot through, as in the tester's script. It is a faster scrub, run at the worst hour. |
-| Read only the chunks that a backup does not take from its parent | It would pass the script, at little cost on an ordinary night. But the same loss follows if the first source backs up again, which is the usual case. It is the one step left to try. |
+| Read only the chunks that a backup does not take from its parent | It would pass the script, at little cost on an ordinary night. But the same loss follows if the first source backs up again, which is the usual case. On a first night it would also read all that the machines share. |
+| Read a sample | It finds rot in proportion to what it reads: a hundredth of the bytes finds one rotten chunk in a hundred. |
+| Store the reused bytes again | The client would have to send them, which costs more than the read. |
+
+**Why no cheap rule is sound.** Rot changes bytes and nothing else: no size, date, table or log entry. Take any commit that leaves some reused chunk unread on three of its six nodes at a site. Run it again with just those three shards rotten. Every node sees the same as before, so the commit exits 0, and the site cannot read the chunk.
+A sound rule must therefore read four of the six shards of every reused chunk at each site, during the backup, which is all of the data. A checksum that the disk or the file system keeps changes nothing, since it too is checked only by a read.
+So the choice is between the cost above and a window that is as long as the scrub's period.
 
 **Test.** `TestKnownBug_NO4_ACommitRestsOnRotThatNoReadHasMet` is expected to fail.

@@ -1,6 +1,6 @@
 # NR3: A backup that is being parked exits 8 after its site goes back to older disks
 
-Open.
+Fixed, at any format level.
 
 **Found by** the tester of the record (a model).
 
@@ -8,6 +8,9 @@ Open.
 
 **Cause.** A cell that has gone back ends only the uploads of which its twin knows more, and the twin hears no checkpoint that is taken alone. The client has dropped the grants that it logged, so its tree looks like a forgery.
 
-**No fix has been tried.** The client could send its count of checkpoints, which needs a new field. To answer every such tree with exit 5 would hide real forgeries from the trail.
+**Fix.** If the upload may be parked, and began before the node that judges it last started, such a tree ends the upload and exits 5.
+The client could have sent its count of checkpoints, but a forger would then send a high one to stay out of the trail. He cannot restart a node.
 
-**Test.** `TestKnownBug_NR3_ABackupThatIsBeingParkedIsDeniedAfterOldDisks`.
+**Cost.** A forged tree in an upload with `--park` that has outlasted a restart of its node is refused without an entry in the trail.
+
+**Test.** `TestNR3_ABackupThatIsBeingParkedIsNotDeniedAfterOldDisks`, which was the expected failure.

@@ -19,6 +19,8 @@ To doubt every node that starts empty would have been simpler. But each `node ad
 
 **Cost.** A node whose log is found damaged at the very first start of this release is in doubt, although its disk is right.
 
-**What is left.** Without a stamp, an old copy of the node's own disk shows neither sign. The seat is seen only in the first run, so a node that has lost its state folder too, and restarts before any cellmate answers, is trusted.
+**Old copies.** These show neither sign, so the node also [compares its log with its mark](../doubt-about-disks.md#what-the-machine-itself-cannot-tell). `TestTK2_AnUpgradeOnOldCopiesOfTheDisksDestroysNoKey` fails without that.
+
+**What is left.** The seat is seen only in the first run. So below level 5 a node that has lost its state folder too, and restarts before any cellmate answers, is trusted.
 
 `TestR14_AGroupThatIsLostWithALogLosesItsShardsIfTheTwinHeardOfIt` then failed in 39 of 60 runs. Its five emptied nodes are now in doubt, so the earlier backup rightly kept replaced shards, which the test counted as strays. It now accepts the new disks first, as the runbook asks, and its assertion is unchanged.

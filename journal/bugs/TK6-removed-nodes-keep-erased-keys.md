@@ -1,6 +1,6 @@
 # TK6: Removed nodes took the keys of erased backups with them
 
-Fixed for nodes that run when they are removed. No release had it.
+Fixed, unless nodes that are down are removed together. No release had it.
 
 **Who found it.** A tester (a model), who attacked the fix for [KE1](KE1-rolling-start-destroys-keys.md) on real programs.
 
@@ -15,4 +15,6 @@ To wait for the doubt to end would hold up a replacement for a week. To destroy 
 
 **Cost.** A dismissal waits while the node reads the successors. A leader of 0.8.0 waits only for the first ten seconds of that.
 
-**What is left.** A node that is down when it is removed keeps what it had, like a discarded disk. The runbook says so.
+**Nodes that are down** keep what they had. So once fewer than four of a kept secret's holders are members, the others destroy it, since no disk that returns could make it of use. At most three shards then leave. `TestTK6_NodesThatAreRemovedWhileDownTakeNoKeyWithThem` fails without that.
+
+**What is left.** The third and the fourth holder may be down together. To destroy the secret when the second leaves would close that, but its last four shards may be all that the right disks have. `TestKnownBug_TK6_` shows it.

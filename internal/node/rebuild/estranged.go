@@ -11,7 +11,8 @@ import (
 
 // A node is estranged if it comes from a history that cannot be merged with that of most of its cell. It never opens,
 // and must not keep the others from opening: as their leader it would compare them under its own map, and its
-// high-water mark counts backups that they are not meant to have. So it acts as a node that is down, and says why (R16).
+// high-water mark counts backups that they are not meant to have. So it acts as a node that is down, and says
+// why (R16).
 
 // estrangedCheck is how often a node that has not opened yet asks its cellmates for their maps.
 const estrangedCheck = 2 * time.Second

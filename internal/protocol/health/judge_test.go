@@ -129,7 +129,8 @@ func TestACellThatCatchesUpWithItsTwinIsNotSaidToLackALeaderOrData(t *testing.T)
 
 func TestKE9_ASiteThatWouldNotOutlastARackIsNotHealthy(t *testing.T) {
 	judge := func(crowded bool) *Cluster {
-		report := &api.NodeReport{CaughtUp: true, FreeBytes: 1 << 40, Cell: &api.CellReport{LiveVoters: 7, Crowded: crowded}}
+		lead := &api.CellReport{LiveVoters: 7, Crowded: crowded}
+		report := &api.NodeReport{CaughtUp: true, FreeBytes: 1 << 40, Cell: lead}
 		cell := &api.CellStatus{TwinAnswers: true, Nodes: slices.Repeat([]*api.NodeStatus{{Report: report}}, 8)}
 		site := &api.SiteStatus{Cells: []*api.CellStatus{cell}}
 		return Judge(&api.StatusReply{Sites: []*api.SiteStatus{site, site}}, time.Now())

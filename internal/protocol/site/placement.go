@@ -58,8 +58,9 @@ func placement(p Peers, free func(*Node) int64, former, sound []uint32) []*Node 
 	order := func(a, b candidate) int {
 		return cmp.Or(
 			cmp.Compare(a.resort, b.resort), cmp.Compare(a.surplus, b.surplus),
-			cmp.Compare(a.unproved, b.unproved), cmp.Compare(a.condition, b.condition), cmp.Compare(a.doubtful, b.doubtful),
-			cmp.Compare(a.crowd, b.crowd), cmp.Compare(a.failed, b.failed), cmp.Compare(a.draw, b.draw),
+			cmp.Compare(a.unproved, b.unproved), cmp.Compare(a.condition, b.condition),
+			cmp.Compare(a.doubtful, b.doubtful), cmp.Compare(a.crowd, b.crowd),
+			cmp.Compare(a.failed, b.failed), cmp.Compare(a.draw, b.draw),
 		)
 	}
 	slices.SortFunc(all, order)

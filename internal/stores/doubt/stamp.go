@@ -54,7 +54,9 @@ func readStamp(disk vfs.FS, dir string) stamp {
 	return s
 }
 
-func (s stamp) write(disk vfs.FS, dir string) error { return writeChecked(disk, dir, FileName, s.encode()) }
+func (s stamp) write(disk vfs.FS, dir string) error {
+	return writeChecked(disk, dir, FileName, s.encode())
+}
 
 // readChecked returns what writeChecked has stored, or nil.
 func readChecked(disk vfs.FS, path string, size int) []byte {

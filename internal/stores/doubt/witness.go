@@ -166,6 +166,6 @@ func (w *Witness) save() error {
 }
 
 func (w *Witness) publish() {
-	nodes := slices.Sorted(maps.Keys(w.latest))
-	w.peers.Health().SetInDoubt(slices.DeleteFunc(nodes, func(id uint32) bool { return !sighting(w.latest[id]).inDoubt() }))
+	isSure := func(node uint32) bool { return !sighting(w.latest[node]).inDoubt() }
+	w.peers.Health().SetInDoubt(slices.DeleteFunc(slices.Sorted(maps.Keys(w.latest)), isSure))
 }

@@ -27,8 +27,8 @@ func (w *ward) copiesOf(machines []*nodetest.Machine) map[*nodetest.Machine]*dis
 	return copies
 }
 
-// rebootInTurn keeps each machine down until its shards have moved, so that it lacks none on the disk that swap gives it.
-// A last reboot then has keys repaired onto those machines.
+// rebootInTurn keeps each machine down until its shards have moved, so that it lacks none on the disk that swap
+// gives it. A last reboot then has keys repaired onto those machines.
 func (w *ward) rebootInTurn(numbers []int, swap func(*nodetest.Machine)) {
 	for _, number := range numbers {
 		machines := w.atBothSites(number)
