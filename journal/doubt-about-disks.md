@@ -53,11 +53,13 @@ An image of a whole machine has a stamp that matches its state folder, and a nod
 | --- | --- |
 | The leader notices that a follower has lost entries which it had acknowledged | Only reasoned. An election forgets that, and a rolling restart has elections. |
 | Each node's count in the log | Only reasoned. It is an entry for each node every few minutes, and it goes back when most voters do. |
-| The nodes of a cell and its twin remember each other's counts | Chosen for images, from level 5. One node that has not gone back is enough. The same messages say who is in doubt, which [placement](bugs/WD1-backup-made-on-wrong-disks.md) and `erase` need. |
+| The nodes of a cell remember each other's counts | Chosen for images, from level 5. One cellmate that has not gone back is enough. The same messages say who is in doubt, which [placement](bugs/WD1-backup-made-on-wrong-disks.md) and `erase` need. |
 | Doubt every upgraded node | Only reasoned. Each upgrade would stop merging and rotations for a week. |
 | Compare an upgraded node's log with the packs that its own mark has counted | Chosen for upgrades, at any level. Commits would not do, since other nodes raise that count ahead of the log. |
 
 After a crash a node does not know that its last entries were committed, so the comparison allows for them. I first allowed 64 packs for each entry, and the test's old copies passed. It now allows one for each command of the pack directory, which is exact.
+
+At first the twin's word raised doubt too. A whole site on images then kept the keys that a rotation had replaced, and `TestR32_NodesOnOldDisksCatchUp` failed. Such a site's disks match each other, so I kept the test and narrowed the rule.
 
 The counts cost each node eight calls and about eight small synced writes in five minutes. After a start it is not trusted until three cellmates have answered. Commits pay nothing.
 The tests are in `node/tests/wrongdisks/images_test.go`, and all but the control fail without the change.
@@ -65,7 +67,7 @@ The tests are in `node/tests/wrongdisks/images_test.go`, and all but the control
 ## Limits
 
 - A node that an operator removes destroys its shards of kept secrets, so the right disks may then have too few. [One that is down](bugs/TK6-removed-nodes-keep-erased-keys.md) takes them with it.
-- An image that is under five minutes old, with no restart since, passes for the machine. So does any image below level 5, or if all sixteen nodes go back together.
+- An image that is under five minutes old, with no restart since, passes for the machine. So does any image below level 5, or if all of a cell's nodes at one site go back together.
 - An upgraded node's old copy passes if no pack has been stored since it was made, or if the state folder is as old or lost.
 - A backup that is made on [five wrong disks](bugs/WD1-backup-made-on-wrong-disks.md) has too few shards elsewhere.
 - A node of 0.8.0 still destroys its shard at the switch. Below level 3 the log carries no earlier wraps.

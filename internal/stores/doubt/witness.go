@@ -18,6 +18,9 @@ import (
 // other nodes can. Each node therefore keeps a rising count in its data folder, and the nodes of a cell tell each other
 // the highest counts that they have heard. A node that hears a higher count of its own than it has stored has gone
 // back. The same messages say who is in doubt, so that new shards go elsewhere.
+//
+// The twin hears that too, but its word raises no doubt. A site that goes back as a whole has disks that match, and
+// must be free to destroy what a rotation has replaced.
 
 const (
 	// sightEvery is how often a node's count rises while it runs. An image that is older than that is found out.
@@ -47,8 +50,8 @@ func NewWitness(disk *Disk, peers site.Peers, server *wire.Server, dir string) *
 	w := &Witness{disk: disk, peers: peers, dir: dir, latest: readSightings(disk.config.FS, dir)}
 	disk.unheard.Store(true)
 	w.publish()
-	sightCall.Handle(server, func(_ context.Context, _ *vault.Identity, told *Sightings) (*Sightings, error) {
-		w.hear(told)
+	sightCall.Handle(server, func(_ context.Context, from *vault.Identity, told *Sightings) (*Sightings, error) {
+		w.hear(told, from.Site)
 		return w.known(), nil
 	})
 	return w
@@ -84,22 +87,23 @@ func (w *Witness) Run(ctx context.Context) {
 func (w *Witness) exchange(ctx context.Context) int {
 	ctx, cancel := context.WithTimeout(ctx, roundTimeout)
 	defer cancel()
-	tell := func(to wire.Caller) bool {
+	here := w.peers.Self().SiteID()
+	tell := func(to wire.Caller, at vault.Site) bool {
 		reply, err := sightCall.Call(ctx, to, w.known())
 		if err == nil {
-			w.hear(reply)
+			w.hear(reply, at)
 		}
 		return err == nil
 	}
 	var all sync.WaitGroup
 	var answered atomic.Int32
-	all.Go(func() { tell(site.Twin(w.peers)) })
+	all.Go(func() { tell(site.Twin(w.peers), here.Other()) })
 	for _, node := range w.peers.Members() {
 		if node.Id == w.peers.Self().Id || !w.peers.Alive(node.NodeID()) {
 			continue
 		}
 		all.Go(func() {
-			if tell(w.peers.Node(node.NodeID())) {
+			if tell(w.peers.Node(node.NodeID()), here) {
 				answered.Add(1)
 			}
 		})
@@ -132,7 +136,7 @@ func (w *Witness) countOn(isDue bool) {
 }
 
 // hear takes up the later sightings, and has news of doubt passed on.
-func (w *Witness) hear(told *Sightings) {
+func (w *Witness) hear(told *Sightings, from vault.Site) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	self, changed := w.peers.Self().Id, false
@@ -141,8 +145,12 @@ func (w *Witness) hear(told *Sightings) {
 		if heard <= had || !w.isOfCell(node) {
 			continue
 		}
-		if node == self {
+		switch here := w.peers.Self().SiteID(); {
+		case from == here && node == self:
 			w.disk.NoteLack()
+		case from == here || w.peers.Map().Node(vault.NodeID(node)).GetSite() != uint32(here):
+		case node != self || w.disk.unheard.Load():
+			continue // a node goes on from the twin's count of it only once its cellmates have been heard
 		}
 		if node == self || sighting(heard).inDoubt() != sighting(had).inDoubt() {
 			w.disk.news.Ring()
