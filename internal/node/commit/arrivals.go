@@ -8,6 +8,9 @@ import (
 // A rush is many machines that each save once, and gain nothing from an answer that comes a little sooner.
 // A few sources that save one backup after another make none, however fast they are: a wait would only slow them.
 // A rush shows in two ways. Many sources have said Hello and are still reading, or many have lately come, and keep coming.
+//
+// As a rush begins and ends, few are reading at once. Each of them would make a group of its own, which costs the nodes
+// as much as a dozen backups. So a group waits for those too, and the fewer members it holds up, the longer.
 
 const (
 	// There is a rush while rushReaders sources are reading. One counts as reading for one or two rushSpans after its Hello.
@@ -18,6 +21,9 @@ const (
 	// That has paused if nobody has come for quietGaps of its mean gaps, or for leastQuiet if that is longer.
 	quietGaps  = 4
 	leastQuiet = 10 * time.Millisecond
+	// Where rushReaders sources are reading or have lately come, a group waits up to stragglerPatience for each next reader.
+	// That is the sum of its members' waits.
+	stragglerPatience = time.Second
 	// A group of enoughMembers has spread its fixed cost thinly, and waits for no more.
 	enoughMembers = 64
 	// maxReaders bounds the sources that are remembered for each span.
@@ -56,7 +62,7 @@ func (a *arrivals) expect(source string, now time.Time) {
 	}
 }
 
-// forgetReaders drops those that have taken long. They may have died, or gone on as uploads.
+// forgetReaders drops those that have taken long. They may have died, or gone on at another node.
 func (a *arrivals) forgetReaders(now time.Time) {
 	switch age := now.Sub(a.spanBegan); {
 	case age >= 2*rushSpan:
@@ -64,6 +70,14 @@ func (a *arrivals) forgetReaders(now time.Time) {
 	case age >= rushSpan:
 		a.spanBegan, a.reading[0], a.reading[1] = a.spanBegan.Add(rushSpan), nil, a.reading[0]
 	}
+}
+
+// forget drops a reader that will not come.
+func (a *arrivals) forget(source string) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	delete(a.reading[0], source)
+	delete(a.reading[1], source)
 }
 
 func (a *arrivals) add(source string, now time.Time) {
@@ -102,10 +116,28 @@ func (a *arrivals) worthWaiting(now time.Time) bool {
 	if a.waiting >= enoughMembers {
 		return false
 	}
-	if a.forgetReaders(now); len(a.reading[0])+len(a.reading[1]) >= rushReaders {
+	a.forgetReaders(now)
+	readers := len(a.reading[0]) + len(a.reading[1])
+	if readers >= rushReaders {
+		return true
+	}
+	quiet := now.Sub(a.last)
+	if readers > 0 && readers+a.finishedLately(now) >= rushReaders && quiet*time.Duration(a.waiting) < stragglerPatience {
 		return true
 	}
 	oldest := a.recent[a.next].at
 	gap := a.last.Sub(oldest) / rushSources
-	return now.Sub(oldest) <= rushSpan && now.Sub(a.last) < max(quietGaps*gap, leastQuiet)
+	return now.Sub(oldest) <= rushSpan && quiet < max(quietGaps*gap, leastQuiet)
+}
+
+// finishedLately counts the sources that have come within rushSpan, and are not reading again.
+func (a *arrivals) finishedLately(now time.Time) (count int) {
+	for _, earlier := range a.recent {
+		_, readsNow := a.reading[0][earlier.source]
+		_, readBefore := a.reading[1][earlier.source]
+		if now.Sub(earlier.at) < rushSpan && !readsNow && !readBefore {
+			count++
+		}
+	}
+	return count
 }

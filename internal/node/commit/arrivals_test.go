@@ -14,6 +14,7 @@ func TestAGroupWaitsForCompanyOnlyInARush(t *testing.T) {
 		backups, sources int
 		gap, since       time.Duration
 		gone, hellos     int
+		uploads          int
 		waits            bool
 	}{
 		"a lone backup":                     {backups: 1, sources: 1},
@@ -22,6 +23,11 @@ func TestAGroupWaitsForCompanyOnlyInARush(t *testing.T) {
 		"many that still read":              {hellos: 1 + rushReaders, backups: 1, sources: 1, since: time.Second, waits: true},
 		"few that still read":               {hellos: rushReaders, backups: 1, sources: 1, since: time.Second},
 		"many that have read for long":      {hellos: 50, backups: 1, sources: 1, since: 2 * rushSpan},
+		"the last reader of a rush":         {hellos: 11, backups: 10, sources: 10, since: 90 * time.Millisecond, waits: true},
+		"one that would hold up many":       {hellos: 11, backups: 10, sources: 10, since: 100 * time.Millisecond},
+		"one that would hold up few":        {hellos: 11, backups: 10, sources: 10, gone: 8, since: 400 * time.Millisecond, waits: true},
+		"one that has opened an upload":     {hellos: 11, uploads: 1, backups: 10, sources: 10},
+		"one beside a few others":           {hellos: rushReaders - 1, backups: 3, sources: 3},
 		"a rush":                            {backups: 20, sources: 20, gap: gap, since: gap, waits: true},
 		"a rush that has paused":            {backups: 20, sources: 20, gap: gap, since: quietGaps * gap},
 		"a rush with enough waiting":        {backups: enoughMembers, sources: 100, gap: gap},
@@ -35,6 +41,9 @@ func TestAGroupWaitsForCompanyOnlyInARush(t *testing.T) {
 		for i := range c.backups {
 			now = now.Add(c.gap)
 			a.add(strconv.Itoa(i%c.sources), now)
+		}
+		for i := range c.uploads {
+			a.forget(strconv.Itoa(c.hellos - 1 - i))
 		}
 		a.leave(c.gone)
 		require.Equal(t, c.waits, a.worthWaiting(now.Add(c.since)), name)

@@ -83,6 +83,12 @@ func (c *Committer) Expect(source string, alone bool) {
 	c.groupsIf(alone).arrivals.expect(source, time.Now())
 }
 
+// ExpectNoMore says that a source has opened an upload, so that no group waits for it.
+func (c *Committer) ExpectNoMore(source string) {
+	c.groups.arrivals.forget(source)
+	c.loneGroups.arrivals.forget(source)
+}
+
 // Commit makes a candidate a backup at both sites, or parks it at this one. If it returns an error
 // beside a reply, the backup is logged but must not be acknowledged.
 func (c *Committer) Commit(ctx context.Context, b *Candidate) (*api.CommitReply, error) {

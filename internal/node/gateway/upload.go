@@ -62,6 +62,7 @@ func (g *Gateway) begin(ctx context.Context, from *vault.Identity, request *api.
 	if err != nil {
 		return nil, vault.NoEffect(err)
 	}
+	g.Committer.ExpectNoMore(request.Source)
 	u := &upload{record, newSession(), vault.BackupID(record.Id)}
 	current := g.Peers.Map()
 	reply := &api.BeginReply{
