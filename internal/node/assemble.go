@@ -284,6 +284,8 @@ func (n *node) openStorage() (err error) {
 	n.cell.Watch(rsm.Catalog, func(event []byte) {
 		if _, isNew := catalog.NewBackupIn(event); isNew {
 			n.clients.ServedInGroup(len(n.peers.Map().Cells))
+		} else if catalog.ShowsRush(event) {
+			n.cell.ExpectRush()
 		}
 	})
 	if n.packs, err = packs.New(packs.Config{

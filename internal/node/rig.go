@@ -51,6 +51,7 @@ type Cell interface {
 	Committed() uint64
 	UnappliedAtStart(rsm.Machine) uint64
 	Confirm() error
+	ExpectRush()
 	Life() uint64
 	EndLife()
 	Seated() []vault.NodeID

@@ -53,6 +53,15 @@ func (t *thrift) countRequest() {
 	}
 }
 
+// ExpectRush makes the log busy for two busySpans, if this node leads it. It is for a load that has few requests,
+// since each serves many clients.
+func (c *Cell) ExpectRush() {
+	leader, _ := c.Leader()
+	if r := c.running(); r != nil && leader == c.self.NodeID() {
+		r.do(func() { r.busyUntil = time.Now().Add(2 * busySpan) })
+	}
+}
+
 // urgency says who needs the messages in an outbox at once.
 type urgency int
 
