@@ -48,8 +48,8 @@ type arrival struct {
 	at     time.Time
 }
 
-// expect notes a source that has begun to read.
-func (a *arrivals) expect(source string, now time.Time) {
+// expect notes a source that has begun to read, and reports whether there are rushReaders.
+func (a *arrivals) expect(source string, now time.Time) (isRush bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.forgetReaders(now)
@@ -60,7 +60,10 @@ func (a *arrivals) expect(source string, now time.Time) {
 	if len(a.reading[0]) < maxReaders {
 		a.reading[0][source] = struct{}{}
 	}
+	return a.readers() >= rushReaders
 }
+
+func (a *arrivals) readers() int { return len(a.reading[0]) + len(a.reading[1]) }
 
 // forgetReaders drops those that have taken long. They may have died, or gone on at another node.
 func (a *arrivals) forgetReaders(now time.Time) {
@@ -117,7 +120,7 @@ func (a *arrivals) worthWaiting(now time.Time) bool {
 		return false
 	}
 	a.forgetReaders(now)
-	readers := len(a.reading[0]) + len(a.reading[1])
+	readers := a.readers()
 	if readers >= rushReaders {
 		return true
 	}

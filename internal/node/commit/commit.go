@@ -79,8 +79,9 @@ func New(config Config) *Committer {
 }
 
 // Expect says that a source has begun to read a backup, which will probably come as an unstored candidate.
-func (c *Committer) Expect(source string, alone bool) {
-	c.groupsIf(alone).arrivals.expect(source, time.Now())
+// It reports whether so many are reading that groups wait for them.
+func (c *Committer) Expect(source string, alone bool) (isRush bool) {
+	return c.groupsIf(alone).arrivals.expect(source, time.Now())
 }
 
 // ExpectNoMore says that a source has opened an upload, so that no group waits for it.

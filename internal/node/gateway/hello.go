@@ -21,8 +21,11 @@ func (g *Gateway) hello(ctx context.Context, from *vault.Identity, request *api.
 	reply := &api.BeginReply{
 		Upload: id[:], MapVersion: g.MapVersion(), MayStandIn: g.door.MayStandIn(), Load: g.entryLoad.count(), Promises: g.cellmates.Promises(0),
 	}
+	readKey := g.Keys.StartRead
 	if reply.Promises.Quicker == nil { // or no group here should wait for it
-		g.Committer.Expect(request.Source, alone)
+		if isRush := g.Committer.Expect(request.Source, alone); isRush {
+			readKey = g.Keys.StartReadInRush
+		}
 	}
 	g.Log.View(func(state rsm.Reader) {
 		reply.CutOff, reply.Ticket = catalog.LastCutOff(state), g.Twin.TicketFor(state, id[:])
@@ -34,7 +37,7 @@ func (g *Gateway) hello(ctx context.Context, from *vault.Identity, request *api.
 	if parent == nil || parent.Damaged || parent.Unconfirmed {
 		return reply, nil
 	}
-	if reply.ParentManifest, err = g.Manifest(ctx, parent); err != nil {
+	if reply.ParentManifest, err = readKey(parent).Manifest(ctx); err != nil {
 		return nil, vault.Rekind(vault.Stale, err) // an upload can do without it
 	}
 	reply.Parent, reply.Duplicates = parent.Id, g.duplicatesIn(parent.ID())
