@@ -42,6 +42,29 @@ func TestABusyLogCallsABareMajorityAndKeepsNobodyWaiting(t *testing.T) {
 	})
 }
 
+func TestALogThatExpectsARushIsBusyAtOnceAndNotForLong(t *testing.T) {
+	scenario(t, 8, nil, func(t *testing.T, c *cluster) {
+		time.Sleep(2 * favourSpan)
+		const rounds, beat = 5, 7
+		leader := c.leader().cell()
+		for _, h := range c.hosts {
+			h.cell().ExpectRush()
+		}
+		calls := c.calls.Load()
+		for range rounds {
+			require.NoError(t, c.try(leader))
+		}
+		require.LessOrEqual(t, c.calls.Load()-calls, int64(4*rounds+beat), "a round makes fourteen without thrift")
+
+		time.Sleep(3 * busySpan)
+		require.NoError(t, c.try(leader))
+		time.Sleep(longestHold / 2)
+		for _, h := range c.hosts {
+			c.requireHolds(h.cell(), c.ackedSoFar())
+		}
+	})
+}
+
 func TestAQuietLogCallsABareMajorityForAReadButTellsAllOfACommit(t *testing.T) {
 	scenario(t, 8, nil, func(t *testing.T, c *cluster) {
 		time.Sleep(2 * favourSpan)

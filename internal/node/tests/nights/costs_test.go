@@ -24,7 +24,7 @@ import (
 const (
 	calls, entries, syncs, uploads = "calls", "log entries", "syncs", "uploads"
 
-	shardReads, keyReads = "shard.get", "keys.fetch"
+	shardReads, keyReads, groups = "shard.get", "keys.fetch", "gateway.joinGroup"
 )
 
 // meter counts what the nodes do.
@@ -139,6 +139,45 @@ func TestAnOrdinaryNightKeepsToItsCounts(t *testing.T) {
 		machines[0].cache = new(nodetest.MapCache)
 		cold := counter.during(func() { machines[0].night() })
 		assert.Positive(t, cold[shardReads]*cold[uploads], "the meter sees both")
+	})
+}
+
+// Real machines begin together, and end one by one, as their trees differ.
+func TestARushWithStragglersSharesItsSteps(t *testing.T) {
+	nodetest.WithSteeredMap(t, 1, oneHostASite, func(t *testing.T, s *nodetest.Steered) {
+		const crowd, stragglers = 32, 6
+		counter := newMeter(s)
+		var machines []*machine
+		var clients []*client.Client
+		for number := range uint64(crowd) {
+			machines = append(machines, newMachine(s, number))
+			clients = append(clients, machines[number].connect())
+		}
+		night := func() {
+			var all sync.WaitGroup
+			for i, m := range machines {
+				m.edit(m.some(30))
+				all.Go(func() {
+					time.Sleep(time.Duration(i) * time.Millisecond)
+					m.backUp(clients[i])
+				})
+			}
+			all.Wait()
+		}
+		night()
+		for i, m := range machines {
+			m.listing = 100 * time.Millisecond
+			if late := i - (crowd - stragglers); late >= 0 {
+				m.listing += time.Duration(1+late) * 80 * time.Millisecond
+			}
+		}
+		time.Sleep(10 * time.Second)
+		counts := counter.during(night)
+		t.Log(counts)
+		assert.Positive(t, counts[groups])
+		assert.LessOrEqual(t, counts[groups], 3, "each straggler could make its own")
+		assert.LessOrEqual(t, counts[keyReads], 2*crowd, "a Hello that shares none makes three or four")
+		assert.Zero(t, counts[uploads])
 	})
 }
 

@@ -24,6 +24,8 @@ type machine struct {
 	random *rand.Rand
 	cache  *nodetest.MapCache
 	files  map[string]file
+	// listing is how long its folder takes to list.
+	listing time.Duration
 }
 
 type file struct{ content, inode uint64 }
@@ -31,7 +33,10 @@ type file struct{ content, inode uint64 }
 const machineFiles, fileBytes = 600, 300
 
 func newMachine(s *nodetest.Steered, number uint64) *machine {
-	m := &machine{s, fmt.Sprint("machine-", number), rand.New(rand.NewPCG(number, 1)), new(nodetest.MapCache), map[string]file{}}
+	m := &machine{
+		Steered: s, source: fmt.Sprint("machine-", number), random: rand.New(rand.NewPCG(number, 1)),
+		cache: new(nodetest.MapCache), files: map[string]file{},
+	}
 	for range machineFiles {
 		m.add(m.random.Uint64())
 	}
@@ -55,6 +60,7 @@ func (m *machine) edit(names []string) {
 }
 
 func (m *machine) ReadDir(string) (infos []client.FileInfo, _ error) {
+	time.Sleep(m.listing)
 	long := time.Date(1990, 1, 1, 0, 0, 0, 0, time.UTC)
 	for name, f := range m.files {
 		infos = append(infos, client.FileInfo{Name: name, Mode: 0o644, Size: fileBytes, ModTime: long, ChangeTime: long, Inode: f.inode})
