@@ -21,9 +21,10 @@ const (
 	// That has paused if nobody has come for quietGaps of its mean gaps, or for leastQuiet if that is longer.
 	quietGaps  = 4
 	leastQuiet = 10 * time.Millisecond
-	// Where rushReaders sources are reading or have lately come, a group waits up to stragglerPatience for each next reader.
-	// That is the sum of its members' waits.
-	stragglerPatience = time.Second
+	// Where rushReaders sources are reading or have lately come, a group waits for each next reader. It does so for
+	// stragglerPause at most, and until its members' waits add up to stragglerPatience.
+	stragglerPause    = 200 * time.Millisecond
+	stragglerPatience = 3 * time.Second
 	// A group of enoughMembers has spread its fixed cost thinly, and waits for no more.
 	enoughMembers = 64
 	// maxReaders bounds the sources that are remembered for each span.
@@ -125,7 +126,8 @@ func (a *arrivals) worthWaiting(now time.Time) bool {
 		return true
 	}
 	quiet := now.Sub(a.last)
-	if readers > 0 && readers+a.finishedLately(now) >= rushReaders && quiet*time.Duration(a.waiting) < stragglerPatience {
+	patient := quiet < stragglerPause && quiet*time.Duration(a.waiting) < stragglerPatience
+	if patient && readers > 0 && readers+a.finishedLately(now) >= rushReaders {
 		return true
 	}
 	oldest := a.recent[a.next].at
