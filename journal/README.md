@@ -30,6 +30,7 @@ the design moves on, so it may describe code that has gone. The last column says
 | [The later nights of real trees](later-nights.md) | A small backup keeps to one core, edits of long files stay Saves, erasures share every step, and rewrites pass the page cache by. | |
 | [What `gc --wait` waited for](waiting-for-cleanup.md) | It no longer sleeps after a small night, and wipes dead chunks that lie together instead of copying the store. | |
 | [The night of real trees, with cleanup](night-with-cleanup.md) | Where its time goes, before and after the work on it. | |
+| [The small groups of a rush](small-groups-in-a-rush.md) | A group waits for the last readers, its log is thrifty, and Hellos share their reads of keys. The aim for the nodes' CPU is missed. | |
 | [Groups for every backup](commit-path.md) | A group has several packs and waits in a rush, and large uploads share their commits. The aims for small machines were missed. | |
 | [The cost of a group](cost-of-a-group.md) | An aged store stalled because every cell compacted between two groups. Large groups overlap again, and decisions go to the twin's leader. The aims for small machines are still missed. | |
 | [Resuming a backup](resuming.md) | Cleanup spares what an interrupted upload wrote, for 7 days. | |
