@@ -11,7 +11,7 @@ import (
 )
 
 // A hub remembers a chunk for one or two generations. A generation ends after generationTime, or sooner once it has
-// generationChunks, so a hub needs about 60 MB at most.
+// generationChunks, so a hub needs about 35 MB at most.
 const (
 	generationTime   = Grace / 2
 	generationChunks = 256 << 10
@@ -49,7 +49,7 @@ type offers struct {
 	filled pace.Bell
 	turns  *batch.Batcher[func(), struct{}]
 
-	newer, older map[vault.ChunkID]known
+	newer, older *generation
 }
 
 var turnLimits = batch.Limits{InFlight: 1, BatchWeight: 16, QueueWeight: math.MaxInt}
@@ -71,21 +71,21 @@ func (o *offers) inTurn(do func()) {
 // get, put and age are called only in turn.
 
 func (o *offers) get(id vault.ChunkID) (k known, found bool) {
-	if k, found = o.newer[id]; !found {
-		k, found = o.older[id]
+	if k, found = o.newer.get(id); !found {
+		k, found = o.older.get(id)
 	}
 	return k, found
 }
 
 func (o *offers) put(id vault.ChunkID, k known) {
-	if len(o.newer) >= generationChunks {
+	if o.newer.size() >= generationChunks {
 		o.age()
 	}
 	if o.newer == nil {
-		o.newer = make(map[vault.ChunkID]known, len(o.older))
+		o.newer = newGeneration(o.older.size())
 		o.filled.Ring()
 	}
-	o.newer[id] = k
+	o.newer.put(id, k)
 }
 
 func (o *offers) age() {
@@ -190,8 +190,8 @@ func (o *offers) forget(rows []byte) {
 	o.inTurn(func() {
 		for _, row := range opDrop.each(rows) {
 			if k, _ := o.get(vault.ChunkID(row)); k.ref == refAt(row[idBytes:]) {
-				delete(o.newer, vault.ChunkID(row))
-				delete(o.older, vault.ChunkID(row))
+				o.newer.drop(vault.ChunkID(row))
+				o.older.drop(vault.ChunkID(row))
 			}
 		}
 	})
