@@ -11,7 +11,6 @@ import (
 
 	"github.com/lockvault/lockvault/internal/base/vault"
 	"github.com/lockvault/lockvault/internal/client/cache"
-	"github.com/lockvault/lockvault/internal/protocol/api"
 	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
@@ -95,12 +94,12 @@ func (c *Cluster) rank(sites []vault.Site) []vault.Site {
 }
 
 // lineUp returns a cell's nodes at one site, the most promising first, and otherwise in turn from a start.
-func (c *Cluster) lineUp(m *site.Map, s vault.Site, cell vault.CellID, startAmong func([]*site.Node) int) []*site.Node {
-	nodes := m.Members(s, cell)
-	if len(nodes) == 0 {
+func (c *Cluster) lineUp(m *site.Map, s vault.Site, cell vault.CellID, startAmong func(site.Lineup) int) []*site.Node {
+	lineup := m.Lineup(s, cell)
+	if len(lineup.Nodes) == 0 {
 		return nil
 	}
-	nodes = api.InTurn(nodes, startAmong(nodes))
+	nodes := lineup.InTurn(startAmong(lineup))
 	slices.SortStableFunc(nodes, func(a, b *site.Node) int {
 		return c.health.Last(a.NodeID(), site.Failed).Compare(c.health.Last(b.NodeID(), site.Failed))
 	})

@@ -34,7 +34,9 @@ func (r Route) Direct(s vault.Site, cell vault.CellID, gateway wire.Caller) wire
 		return gateway
 	}
 	// A job's lanes are shared out among the cells, so that it has about as many connections as with one.
-	nodes := r.cluster.lineUp(m, s, cell, func(nodes []*site.Node) int { return (r.cluster.spread + r.lane/len(m.Cells)) % len(nodes) })
+	nodes := r.cluster.lineUp(m, s, cell, func(l site.Lineup) int {
+		return (r.cluster.spread + r.lane/len(m.Cells)) % len(l.Nodes)
+	})
 	if nodes = slices.DeleteFunc(nodes, func(n *site.Node) bool { return r.cluster.outOfReach(n.NodeID()) }); len(nodes) == 0 {
 		return gateway
 	}
@@ -89,7 +91,7 @@ func (d direct) dial(ctx context.Context) *site.Node {
 	dialling, cancel := context.WithTimeout(ctx, directPatience)
 	defer cancel()
 	c := d.cluster
-	node, err := c.connect(dialling, d.nodes, false)
+	node, err := c.connect(dialling, d.nodes, false, 0)
 	if err != nil && ctx.Err() == nil {
 		c.unreached.Store(d.cell, nil)
 		d.avoidCell()

@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -15,14 +16,14 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
-// A few of a cell's nodes take its small backups: the fewer share them, the larger every group is. They follow
-// the first node, which tends to lead. If they share a host there is one, since more would bring no more cores.
+// A small backup starts at one of its cell's entry nodes: see site.Lineup. If they share a host only the first
+// is used, since more would bring no more cores.
 //
-// A source begins with entryNodes of them to choose from, and then follows their load. A crowded one doubles its
-// choice. It drops one once all have had room for roomySpan, which spans a weekly peak.
+// A source chooses from all of them at first, and then follows their load, in quarters of their number. A crowded
+// one doubles its choice. It drops a quarter once all have had room for roomySpan, which spans a weekly peak.
 const (
-	entryNodes = api.EntryNodes
-	roomySpan  = 8 * 24 * time.Hour
+	allQuarters = 4
+	roomySpan   = 8 * 24 * time.Hour
 )
 
 const (
@@ -32,7 +33,7 @@ const (
 
 // Together returns a route whose lane 0 starts at one of the cell's entry nodes, unless the source is large.
 func (r Route) Together(source string) Route {
-	r.entry, r.entries = !r.cluster.IsLarge(source), r.cluster.choiceOf(source).nodes
+	r.entry, r.quarters = !r.cluster.IsLarge(source), r.cluster.choiceOf(source).quarters
 	r.waited = new(atomic.Int64)
 	return r
 }
@@ -74,31 +75,33 @@ func (r Route) Aside() Route {
 	return r
 }
 
-// start returns where in a cell's list of nodes the route begins.
-func (r Route) start(nodes []*site.Node) int {
+// start returns where in a cell's lineup the route begins.
+func (r Route) start(lineup site.Lineup) int {
+	nodes, entries := lineup.Nodes, lineup.Entries()
 	if r.aside {
 		r.aside = false
-		return (r.start(nodes) + entryNodes) % len(nodes)
+		return (r.start(lineup) + max(len(entries), site.LeastEntries)) % len(nodes)
 	}
 	if r.lane > 0 || !r.entry || len(nodes) == 1 {
 		return (r.cluster.spread + r.offset + r.lane) % len(nodes)
 	}
-	if nodes[1].Host() == nodes[min(entryNodes, len(nodes)-1)].Host() {
+	if !slices.ContainsFunc(entries, func(n *site.Node) bool { return n.Host() != entries[0].Host() }) {
 		return 1
 	}
-	return 1 + r.cluster.spread%min(cmp.Or(r.entries, entryNodes), len(nodes)-1)
+	choice := (cmp.Or(r.quarters, allQuarters)*len(entries) + allQuarters - 1) / allQuarters
+	return 1 + r.cluster.spread%min(choice, len(nodes)-1)
 }
 
-// entryChoice is how many entry nodes a source chooses from, and since when they have had room, if they have.
+// entryChoice is how many quarters of the entry nodes a source chooses from, and since when they have had room, if they have.
 type entryChoice struct {
-	nodes      int
+	quarters   int
 	roomySince int64 // Unix seconds
 }
 
 func (c *Cluster) choiceOf(source string) entryChoice {
 	raw := c.cache.Get(c.cacheKey(choicePurpose, source))
 	if len(raw) < 1+8 || raw[0] == 0 {
-		return entryChoice{nodes: entryNodes}
+		return entryChoice{quarters: allQuarters}
 	}
 	return entryChoice{int(raw[0]), int64(binary.BigEndian.Uint64(raw[1:]))}
 }
@@ -109,20 +112,20 @@ func (c *Cluster) NoteLoad(source string, load api.EntryLoad, now time.Time) {
 		return
 	}
 	old := c.choiceOf(source)
-	next := entryChoice{nodes: old.nodes}
+	next := entryChoice{quarters: old.quarters}
 	switch roomyFor := now.Sub(time.Unix(old.roomySince, 0)); {
 	case load == api.EntryLoad_ENTRY_CROWDED:
-		next.nodes = min(2*old.nodes, 2*entryNodes)
+		next.quarters = min(2*old.quarters, 2*allQuarters)
 	case load != api.EntryLoad_ENTRY_ROOMY:
 	case old.roomySince == 0 || roomyFor < 0:
 		next.roomySince = now.Unix()
-	case roomyFor >= roomySpan && old.nodes > 1:
-		next = entryChoice{nodes: old.nodes - 1, roomySince: now.Unix()}
+	case roomyFor >= roomySpan && old.quarters > 1:
+		next = entryChoice{quarters: old.quarters - 1, roomySince: now.Unix()}
 	default:
 		next = old
 	}
 	if next != old {
-		raw := binary.BigEndian.AppendUint64([]byte{byte(next.nodes)}, uint64(next.roomySince))
+		raw := binary.BigEndian.AppendUint64([]byte{byte(next.quarters)}, uint64(next.roomySince))
 		c.cache.Put(c.cacheKey(choicePurpose, source), raw)
 	}
 }

@@ -27,15 +27,15 @@ func TestSmallBackupsMeetAtTheEntryNodes(t *testing.T) {
 		}
 		return seen
 	}
-	require.Len(t, starts(0), entryNodes)
+	require.Len(t, starts(0), site.LeastEntries)
 	require.NotContains(t, starts(0), uint32(1), "the first node tends to lead")
 	require.Len(t, starts(1), len(m.Nodes))
 	c.NoteSize("b", true)
-	require.Len(t, starts(0), entryNodes)
+	require.Len(t, starts(0), site.LeastEntries)
 	c.NoteSize("a", true)
 	require.Len(t, starts(0), len(m.Nodes))
 	c.NoteSize("a", false)
-	require.Len(t, starts(0), entryNodes)
+	require.Len(t, starts(0), site.LeastEntries)
 	for _, n := range m.Nodes {
 		n.Address = fmt.Sprint("host:", n.Id)
 	}

@@ -215,7 +215,7 @@ func (m mover) ask(ctx context.Context, node *site.Node, began time.Time) (*api.
 // otherEntries returns the entry nodes on other hosts, in turn from the one after this.
 func (m mover) otherEntries() []*site.Node {
 	c := m.route.cluster
-	entries := api.EntriesAmong(c.Map().Members(m.node.SiteID(), m.node.CellID()))
+	entries := c.Map().Lineup(m.node.SiteID(), m.node.CellID()).Entries()
 	after := 1 + slices.IndexFunc(entries, func(n *site.Node) bool { return n.Id == m.node.Id })
 	return slices.DeleteFunc(slices.Concat(entries[after:], entries[:after]), func(n *site.Node) bool {
 		return n.Host() == m.node.Host() || c.outOfReach(n.NodeID())

@@ -52,7 +52,7 @@ func (c *Cellmates) Promises(waited time.Duration) *api.Promises {
 	if c.Peers.Map().Level() < vault.LineLevel {
 		return reply
 	}
-	for _, member := range api.EntriesAmong(c.Peers.Members()) {
+	for _, member := range c.Peers.Members() {
 		if waited > 0 && wire.Slow(c.Peers.Node(member.NodeID())) {
 			reply.Demoted = append(reply.Demoted, member.Id)
 		}
@@ -102,11 +102,11 @@ func (w *word) now() *api.Promise {
 // askAll asks the entry nodes, except those on this host, which have no other processors to offer.
 func (c *Cellmates) askAll(own time.Duration) {
 	c.asked = time.Now()
-	known, host := c.words, c.Peers.Self().Host()
+	known, self := c.words, c.Peers.Self()
 	c.words = map[vault.NodeID]*word{}
-	for _, member := range api.EntriesAmong(c.Peers.Members()) {
+	for _, member := range c.Peers.Map().Lineup(self.SiteID(), self.CellID()).Entries() {
 		id := member.NodeID()
-		if member.Host() == host || wire.Slow(c.Peers.Node(id)) {
+		if member.Host() == self.Host() || wire.Slow(c.Peers.Node(id)) {
 			continue
 		}
 		w := cmp.Or(known[id], new(word))

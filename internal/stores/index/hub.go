@@ -11,7 +11,7 @@ import (
 	"github.com/lockvault/lockvault/internal/protocol/wire"
 )
 
-// A hub stands between the uploads and the owners of up to cellsPerHub cells at its site, so that an upload makes
+// A hub stands between the uploads and the owners of up to site.CellsPerHub cells at its site, so that an upload makes
 // one call where it would make one for each owner. It keeps nothing that matters, and any node can act as one.
 
 var hubMethod = wire.NewMethod[Rows, Answers]("index.hub", vault.RoleNode, wire.AnyMember)

@@ -14,11 +14,7 @@ const (
 	partitions    = 1 << partitionBits
 )
 
-const (
-	// A hub has one thread's worth of turns, which the chunks of eight busy cells overrun.
-	cellsPerHub   = 2
-	hubCandidates = 3
-)
+const hubCandidates = 3
 
 // partition is the leading bits of a chunk ID, and so a range of keys.
 type partition uint16
@@ -48,7 +44,7 @@ type layout struct {
 	self    *site.Node
 	owners  [vault.Sites]*owners
 	owned   [partitions]bool
-	// hubs has, for each cellsPerHub cells, the nodes that act as their hub at each site, first choice first.
+	// hubs has, for each site.CellsPerHub cells, the nodes that act as their hub at each site, first choice first.
 	hubs  [][vault.Sites][]vault.NodeID
 	hubOf [partitions]uint16 // in hubs
 }
@@ -73,7 +69,7 @@ func newLayout(m *site.Map, self *site.Node, standby bool) *layout {
 	}
 	cells := m.OpenCells()
 	hubOfCell := make([]uint16, len(m.Cells))
-	for served := range slices.Chunk(cells, cellsPerHub) {
+	for served := range slices.Chunk(cells, site.CellsPerHub) {
 		for _, cell := range served {
 			hubOfCell[cell] = uint16(len(l.hubs))
 		}
