@@ -17,7 +17,10 @@ import (
 const probeFile = "probe"
 
 func (n *node) slowness() *peers.Slowness {
-	return &peers.Slowness{TryDisk: n.tryDisk, ProcessorTime: status.ProcessorTime, Replica: n.replicaProgress, OnSlow: n.noteSlow}
+	return &peers.Slowness{
+		TryDisk: n.tryDisk, ProcessorTime: status.ProcessorTime, HostTimes: n.host.Times,
+		Replica: n.replicaProgress, OnSlow: n.noteSlow,
+	}
 }
 
 // replicaProgress tells of none while the node is catching up, since it then turns callers away as it is.
@@ -54,7 +57,7 @@ func (n *node) noteSlow(id vault.NodeID, slow bool) {
 			n.cell.Depose(id)
 		}
 	case slow:
-		n.logger.Warn("demoted: this node answers, or applies the log, far later than its cellmates")
+		n.logger.Warn("demoted: this node answers, or applies the log, far later than its cellmates, or its host is starved")
 		if g := n.gateway.Load(); g != nil {
 			g.Committer.TurnQueueAway()
 		}

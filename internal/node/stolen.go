@@ -49,6 +49,12 @@ func hostTimes() (procfs.CPUStat, error) {
 	return stat.CPUTotal, err
 }
 
+// stolenOfAll returns zeros where the kernel does not tell.
+func stolenOfAll() (stolen, all float64) {
+	now, _ := hostTimes()
+	return now.Steal, wantedOf(now) + now.Idle + now.Iowait
+}
+
 func wantedOf(s procfs.CPUStat) float64 {
 	return s.User + s.Nice + s.System + s.IRQ + s.SoftIRQ + s.Steal
 }

@@ -107,7 +107,10 @@ type ProbeReply struct {
 	// The thousandths of a processor that it has lately used, plus one. It is 0 below format level 4.
 	Load uint32 `protobuf:"varint,2200,opt,name=load,proto3" json:"load,omitempty"`
 	// For how long, in nanoseconds, its replica has lacked an entry that it knows to be committed. It is 0 below format level 4.
-	Behind        int64 `protobuf:"varint,2201,opt,name=behind,proto3" json:"behind,omitempty"`
+	Behind int64 `protobuf:"varint,2201,opt,name=behind,proto3" json:"behind,omitempty"`
+	// The thousandths of its processor time that its host has lately lost to other tenants, plus one.
+	// It is 0 if the node does not know, and below format level 5.
+	Stolen        uint32 `protobuf:"varint,11300,opt,name=stolen,proto3" json:"stolen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -163,7 +166,15 @@ func (x *ProbeReply) GetBehind() int64 {
 	return 0
 }
 
+func (x *ProbeReply) GetStolen() uint32 {
+	if x != nil {
+		return x.Stolen
+	}
+	return 0
+}
+
 // SlowVote is a node's word that its own probes found a cellmate slow.
+// From format level 5, a node whose host is starved names itself, and that vote is enough.
 type SlowVote struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -362,12 +373,13 @@ const file_internal_stores_peers_peers_proto_rawDesc = "" +
 	"!internal/stores/peers/peers.proto\x12\x0flockvault.peers\"\x06\n" +
 	"\x04Ping\"\x1b\n" +
 	"\x05Probe\x12\x12\n" +
-	"\x04disk\x18\x01 \x01(\bR\x04disk\"N\n" +
+	"\x04disk\x18\x01 \x01(\bR\x04disk\"g\n" +
 	"\n" +
 	"ProbeReply\x12\x12\n" +
 	"\x04late\x18\x01 \x01(\x03R\x04late\x12\x13\n" +
 	"\x04load\x18\x98\x11 \x01(\rR\x04load\x12\x17\n" +
-	"\x06behind\x18\x99\x11 \x01(\x03R\x06behind\"8\n" +
+	"\x06behind\x18\x99\x11 \x01(\x03R\x06behind\x12\x17\n" +
+	"\x06stolen\x18\xa4X \x01(\rR\x06stolen\"8\n" +
 	"\bSlowVote\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x18\n" +
 	"\acarried\x18\x02 \x01(\bR\acarried\"\xad\x01\n" +

@@ -61,6 +61,7 @@ func (m *ProbeReply) CloneVT() *ProbeReply {
 	r.Late = m.Late
 	r.Load = m.Load
 	r.Behind = m.Behind
+	r.Stolen = m.Stolen
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -243,6 +244,15 @@ func (m *ProbeReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Stolen != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Stolen))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xc2
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Behind != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Behind))
@@ -471,6 +481,9 @@ func (m *ProbeReply) SizeVT() (n int) {
 	}
 	if m.Behind != 0 {
 		n += 3 + protohelpers.SizeOfVarint(uint64(m.Behind))
+	}
+	if m.Stolen != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.Stolen))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -745,6 +758,25 @@ func (m *ProbeReply) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Behind |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11300:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stolen", wireType)
+			}
+			m.Stolen = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Stolen |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1388,6 +1420,25 @@ func (m *ProbeReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Behind |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11300:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stolen", wireType)
+			}
+			m.Stolen = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Stolen |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

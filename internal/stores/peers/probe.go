@@ -31,7 +31,7 @@ func (p *Peers) serveProbes() {
 		if request.Disk {
 			_, err = syncs.Do(ctx, struct{}{}, 1)
 		}
-		reply := &ProbeReply{Late: int64(p.lateness.Worst())}
+		reply := &ProbeReply{Late: int64(p.lateness.Worst()), Stolen: p.theft.lately()}
 		if p.Map().Level() >= vault.LineLevel {
 			reply.Load, reply.Behind = p.vitals.load.Load()+1, p.vitals.behind.Load()
 		}

@@ -46,6 +46,7 @@ func (p *Peers) takeVitals() {
 		v.load.Store(uint32(1000 * float64(used-v.used) / float64(now.Sub(*last))))
 	}
 	v.used = used
+	p.watchHost()
 	behind := v.noteReplica(now, p.slowness.Replica)
 	if behind > leastBehind && !p.Demoted() && p.lagRation.allows(behind) {
 		p.askCellToWatch()

@@ -3,6 +3,7 @@ package peers
 import (
 	"context"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -27,6 +28,9 @@ type slowVotes struct {
 	voters   map[vault.NodeID]recent
 	toldSlow time.Time // when this node was last told that it is demoted itself
 }
+
+// isStarved reports whether a node has lately voted against itself: see starved.go. The caller holds mu.
+func (c *slowVotes) isStarved(id vault.NodeID) bool { return time.Since(c.voters[id][id]) < voteLife }
 
 // recent is when each node last did something.
 type recent map[vault.NodeID]time.Time
@@ -63,7 +67,7 @@ func (p *Peers) serveVote(_ context.Context, from *vault.Identity, request *Slow
 	p.slowVotes.mu.Unlock()
 	p.countVotes(id, at, needed)
 	time.AfterFunc(voteLife, func() { p.countVotes(id, at, needed) })
-	if at == v.self.SiteID() && from.Node != p.identity.Node && !wire.Slow(p.Node(id)) {
+	if at == v.self.SiteID() && from.Node != p.identity.Node && from.Node != id && !wire.Slow(p.Node(id)) {
 		p.startWatch(askedFor)
 	}
 	return &Ping{}, nil
@@ -75,7 +79,8 @@ func (p *Peers) countVotes(id vault.NodeID, at vault.Site, needed int) {
 	defer p.counting.Unlock()
 	c := &p.slowVotes
 	c.mu.Lock()
-	voted := c.voters[id].within(voteLife) >= needed || id == p.identity.Node && time.Since(c.toldSlow) < voteLife
+	starved := c.isStarved(id)
+	voted := c.voters[id].within(voteLife) >= needed || starved || id == p.identity.Node && time.Since(c.toldSlow) < voteLife
 	c.mu.Unlock()
 	was, demoted, probation := wire.Slow(p.Node(id)), len(p.demotedAt(at)), p.probations[id]
 	slow := (voted || time.Now().Before(probation.until)) && (was || demoted < needed-1) // most of the cell stays to take the work
@@ -96,7 +101,8 @@ func (p *Peers) countVotes(id vault.NodeID, at vault.Site, needed int) {
 	if at != p.Self().SiteID() {
 		return
 	}
-	if p.slowness.OnSlow(id, slow); slow && id != p.identity.Node {
+	p.slowness.OnSlow(id, slow)
+	if slow && !starved && id != p.identity.Node {
 		p.startWatch(review)
 		go func() { _, _ = voteSlow.Call(p.life, p.Node(id), &SlowVote{Node: uint32(id), Carried: true}) }()
 	}
@@ -104,6 +110,14 @@ func (p *Peers) countVotes(id vault.NodeID, at vault.Site, needed int) {
 
 // Demoted reports whether this node has been demoted as slow.
 func (p *Peers) Demoted() bool { return p.local.Slow() }
+
+// needsReview reports whether a cellmate is demoted that only probes can keep so.
+func (p *Peers) needsReview() bool {
+	demoted := p.demotedAt(p.Self().SiteID())
+	p.slowVotes.mu.Lock()
+	defer p.slowVotes.mu.Unlock()
+	return slices.ContainsFunc(demoted, func(id uint32) bool { return !p.slowVotes.isStarved(vault.NodeID(id)) })
+}
 
 // demotedAt returns the demoted nodes of this node's cell, or of its twin.
 func (p *Peers) demotedAt(at vault.Site) (ids []uint32) {

@@ -54,7 +54,9 @@ func (p *Peers) watchForSlowness() {
 			case why := <-p.watches:
 				p.watch(why)
 			case <-again:
-				p.watch(review)
+				if p.needsReview() {
+					p.watch(review)
+				}
 			}
 			if again = nil; len(p.demotedAt(p.Self().SiteID())) > 0 {
 				again = time.After(rewatchGap + rand.N(rewatchGap))
