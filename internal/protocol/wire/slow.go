@@ -27,9 +27,12 @@ func Demoted(name string) error { return vault.Errorf(vault.Unavailable, "%s%s",
 
 func (r *Remote) noteRefusal(refusal error) {
 	if strings.HasSuffix(refusal.Error(), demotedWords) {
-		r.slowUntil.Store(int64(r.pool.now() + refusalMemory))
+		r.PassOver()
 	}
 }
+
+// PassOver has this caller alone take the node to be demoted for a few seconds.
+func (r *Remote) PassOver() { r.slowUntil.Store(int64(r.pool.now() + refusalMemory)) }
 
 // Slow reports whether a Caller has been demoted as slow. It still takes calls, for which it should be the last choice.
 func Slow(c Caller) bool {

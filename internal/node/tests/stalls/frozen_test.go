@@ -14,7 +14,7 @@ import (
 )
 
 // slowestBesideFreezes makes each freeze just short enough to be outwaited, so that it earns the node more patience for the next.
-func slowestBesideFreezes(t *testing.T, neverDemotes bool) (slowest time.Duration) {
+func slowestBesideFreezes(t *testing.T, victim int, neverDemotes bool) (slowest time.Duration) {
 	nodetest.WithSteered(t, 1, func(_ *testing.T, s *nodetest.Steered) {
 		s.NeverDemotes = neverDemotes
 		s.CopyDisks(s.Machines)
@@ -22,7 +22,7 @@ func slowestBesideFreezes(t *testing.T, neverDemotes bool) (slowest time.Duratio
 		defer s.Ail(nil)
 		load := startLoad(s.Cluster, 1)
 		for _, tenths := range []int{3, 3, 3, 5, 8, 8, 15, 19, 19, 19, 19, 19} {
-			resume := s.Site(0)[3].Process.Mute()
+			resume := s.Site(0)[victim].Process.Mute()
 			time.Sleep(time.Duration(tenths) * time.Second / 10)
 			resume()
 			time.Sleep(time.Millisecond)
@@ -35,12 +35,18 @@ func slowestBesideFreezes(t *testing.T, neverDemotes bool) (slowest time.Duratio
 
 func TestN78_ANodeThatFreezesAgainAndAgainStallsBackupsTwoSecondsAtMost(t *testing.T) {
 	t.Parallel()
-	assert.LessOrEqual(t, slowestBesideFreezes(t, false), nodetest.LongestStall)
+	assert.LessOrEqual(t, slowestBesideFreezes(t, 3, false), nodetest.LongestStall)
 }
 
-func TestKnownBug_N78_AFreezingNodeThatCannotBeDemotedStallsBackups(t *testing.T) {
+func TestN78_AFreezingEntryNodeThatCannotBeDemotedStallsBackupsTwoSecondsAtMost(t *testing.T) {
 	t.Parallel()
-	slowest := slowestBesideFreezes(t, true)
+	assert.LessOrEqual(t, slowestBesideFreezes(t, 3, true), nodetest.LongestStall)
+}
+
+// The first node leads, and the last but one is the index's hub.
+func TestKnownBug_N78_AFreezingLeaderOrHubThatCannotBeDemotedStallsBackups(t *testing.T) {
+	t.Parallel()
+	slowest := max(slowestBesideFreezes(t, 0, true), slowestBesideFreezes(t, 6, true))
 	knowntest.Expect(t, slowest <= nodetest.LongestStall, fmt.Sprint("no backup takes over 2 s; the slowest took ", slowest))
 }
 
