@@ -23,7 +23,7 @@ This is the first set, with 104,000 backups a night. Each figure is one later ni
 | 0.8.0 | 7,800, 8,800, 8,900, 9,000, 9,000, 9,300, 9,800 | 2.2 to 4.4 | 4.1 to 4.8 |
 | Four entry nodes a cell, placed by host | 8,700 | 2.3 | 4.7 |
 | Seven, placed by host | 8,500, 9,800, 10,100, 10,500 | 1.7 to 2.3 | 4.5 to 5.7 |
-| Two threads a node, and not four | 10,200, 11,300, 11,900 | 1.3 to 2.6 | 3.9 to 4.7 |
+| Two threads a node, and not four, which was dropped later | 10,200, 11,300, 11,900 | 1.3 to 2.6 | 3.9 to 4.7 |
 | The hub's host kept free, and its memory as a table | 10,800, 10,800 | 2.1 to 2.3 | 4.1 to 4.5 |
 | Stand-ins dialled early | 10,300, 10,300, 10,900 | 1.7 to 2.5 | 4.2 to 4.3 |
 
@@ -68,6 +68,16 @@ This is the second set, with 208,000 backups a night. 0.8.0 played one night to 
 
 **The aim of twice the rate is missed: the median is 1.4 times, and 1.2 on the first set. The p99 is under half on the second set, and no more than a fifth lower on the first.** No backup failed.
 
+Why the later rounds were slower was not traced. Three replicas fell so far behind that a check gave up waiting for them, and 0.8.0's nights overran their turns. I suspected the two threads, on a store of two million backups.
+So that cluster was started again alone, and a new fleet played nights of 104,000 with two and four threads in turn:
+
+| Threads | Backups a second | p99, s | The nodes' CPU a backup, ms |
+| --- | --- | --- | --- |
+| Two | 11,700, 12,160, 12,160, 11,920 | 1.2 to 1.5 | 4.4 to 4.6 |
+| Four | 12,650, 12,910, 11,560, 12,910 | 1.1 to 1.7 | 4.4 to 5.0 |
+
+The age cost nothing, and two threads lost 6% where they had seemed to gain 10. So that change was taken out. The tables before this one have it, and 0.8.0 did not run beside these nights. @VERIFY@
+
 | Round 2 | 0.8.0 | Now |
 | --- | --- | --- |
 | The window, s | 30.3 | 19.9 |
@@ -83,7 +93,7 @@ This is the second set, with 208,000 backups a night. 0.8.0 played one night to 
 
 - **Processor time.** The hosts now work 60% of the time, where the busiest have a fifth left. With none idle, and no dearer backups, they would do 16,500 a second, or 2.4 times 0.8.0's. So twice needs cheaper backups as well.
   The tunnels and their kernel threads take about a third of the busy time. The nodes' profile is flat: applying the log has 18%, system calls 15%, allocation 12% and handshakes 9%.
-- **The store's age.** Past 1.5 million backups, nights slowed by a quarter. The decision and R19's answers grew, and three replicas fell so far behind that a check gave up waiting for them. @AGE@
+- **The chain of steps.** In the quickest nights a backup waits 90 ms in the queue, 165 for its group to be prepared and 250 for the commit, of which the decision is 150. With 8,192 at once, twice 0.8.0's rate needs a mean of about 0.5 s, and it is 0.6.
 - **The last backups** are those of entry nodes on the hosts that lose most. They hold up to twice their share of the waiting backups before any client is sent on.
 
 ## A starved host on one machine
