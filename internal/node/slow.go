@@ -57,7 +57,7 @@ func (n *node) noteSlow(id vault.NodeID, slow bool) {
 			n.cell.Depose(id)
 		}
 	case slow:
-		n.logger.Warn("demoted: this node answers, or applies the log, far later than its cellmates, or its host is starved")
+		n.logger.Warn("demoted: this node answers or applies the log far later than its cellmates, or is starved")
 		if g := n.gateway.Load(); g != nil {
 			g.Committer.TurnQueueAway()
 		}

@@ -92,7 +92,8 @@ func (r Route) start(lineup site.Lineup) int {
 	return 1 + r.cluster.spread%min(choice, len(nodes)-1)
 }
 
-// entryChoice is how many quarters of the entry nodes a source chooses from, and since when they have had room, if they have.
+// entryChoice is how many quarters of the entry nodes a source chooses from, and since when they have had room, if they
+// have.
 type entryChoice struct {
 	quarters   int
 	roomySince int64 // Unix seconds

@@ -67,7 +67,11 @@ func (h *earlyHedge) calls(due time.Time, nodes []*site.Node, dialled int) bool 
 	late := h.cluster.pool.Lateness().Woke(due)
 	h.timer.Reset(spareAfter)
 	trip, taken := h.cluster.reach.network.trips.Load(last.Address)
-	if !taken || late >= spareAfter/2 || time.Since(h.dialled) < spareAfter+spareTrips*trip.(time.Duration)-spareAfter/4 {
+	if !taken || late >= spareAfter/2 { // a process that is short of CPU may have the answer here, unread
+		return false
+	}
+	// A near node's few round trips do not put the spare off by a whole tick.
+	if time.Since(h.dialled)+spareAfter/4 < spareAfter+spareTrips*trip.(time.Duration) {
 		return false
 	}
 	h.dialled = time.Now()

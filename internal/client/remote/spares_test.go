@@ -16,6 +16,7 @@ import (
 )
 
 func TestASmallBackupSoonDialsAStandInForAnEntryNodeThatSaysNothing(t *testing.T) {
+	const ms = time.Millisecond
 	for name, c := range map[string]struct {
 		hosts       int
 		trip, queue time.Duration
@@ -26,9 +27,9 @@ func TestASmallBackupSoonDialsAStandInForAnEntryNodeThatSaysNothing(t *testing.T
 		"all are well":                {hosts: 8, dials: 1, before: spareAfter},
 		"the entry node is mute":      {hosts: 8, paused: []int{1}, dials: 2, before: 2 * spareAfter},
 		"and so is its stand-in":      {hosts: 8, paused: []int{1, 5}, dials: 3, before: 3 * spareAfter},
-		"the client is far away":      {hosts: 8, trip: 100 * time.Millisecond, queue: 200 * time.Millisecond, dials: 1, before: hedgeAfter},
-		"all are behind":              {hosts: 8, queue: 300 * time.Millisecond, dials: 1 + mostSpares, before: hedgeAfter},
-		"all are behind, on one host": {hosts: 1, queue: 300 * time.Millisecond, dials: 1, before: hedgeAfter},
+		"the client is far away":      {hosts: 8, trip: 100 * ms, queue: 200 * ms, dials: 1, before: hedgeAfter},
+		"all are behind":              {hosts: 8, queue: 300 * ms, dials: 1 + mostSpares, before: hedgeAfter},
+		"all are behind, on one host": {hosts: 1, queue: 300 * ms, dials: 1, before: hedgeAfter},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -50,7 +51,8 @@ func TestASmallBackupSoonDialsAStandInForAnEntryNodeThatSaysNothing(t *testing.T
 					t.Cleanup(network.Pause(m.Members(0, 0)[place].Address))
 				}
 				began := time.Now()
-				require.NoError(t, asBackup(cluster).At(0).Together("laptop").Do(t.Context(), func(vault.Site, wire.Caller) error {
+				route := asBackup(cluster).At(0).Together("laptop")
+				require.NoError(t, route.Do(t.Context(), func(vault.Site, wire.Caller) error {
 					require.Less(t, time.Since(began), c.before)
 					return nil
 				}))

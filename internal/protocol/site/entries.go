@@ -125,7 +125,8 @@ func (h *hand) mostEntries() int {
 	return min(max((len(h.Nodes)+1)/2, LeastEntries), len(h.Nodes)-1)
 }
 
-// pickEntry takes the first node of the least loaded hosts. Of those, it leaves to other cells the ones that they can use.
+// pickEntry takes the first node of the least loaded hosts. Of those, it leaves to other cells the ones that they can
+// use.
 func (h *hand) pickEntry() {
 	next := 1 + h.entries
 	best := next

@@ -8,10 +8,12 @@ import (
 
 // generation is what a hub has learnt in one span of time. A nil one is empty.
 //
-// Every chunk of a site's backups is sought here about six times, by one goroutine, and a Go map spent nearly all of that
-// waiting for memory. Here a miss reads only the cells, which fit a processor's cache, and a hit is mostly of a recent entry.
+// Every chunk of a site's backups is sought here about six times, by one goroutine, and a Go map spent nearly all of
+// that waiting for memory. Here a miss reads only the cells, which fit a processor's cache, and a hit is mostly of a
+// recent entry.
 type generation struct {
-	// cells is an open hash table, at most half full. Each is zero, or has some bits of a hash and an entry's place plus one.
+	// cells is an open hash table, at most half full. Each is zero, or has some bits of a hash and an entry's place
+	// plus one.
 	cells   []uint32
 	entries []remembered
 }

@@ -11,7 +11,8 @@ import (
 
 // Each silence that ends well earns a node more patience, so one that freezes again and again is never given up, and
 // each step of a call to it waits out another freeze (N78). Its cell may be unable to demote it. So a call that any
-// member of a cell could take passes over a node that is silent once more, if a cellmate of that node answers meanwhile.
+// member of a cell could take passes over a node that is silent once more, if a cellmate of that node answers
+// meanwhile.
 // On a full link the cellmate is late too, and the call stays.
 const (
 	// A node that is at work on a call answers a ping well within frozenAfter.

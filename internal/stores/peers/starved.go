@@ -9,14 +9,17 @@ import (
 	"github.com/lockvault/lockvault/internal/base/vault"
 )
 
-// A virtual machine that loses half of its processors to other tenants answers each call some tens of milliseconds late.
+// A virtual machine that loses half of its processors to other tenants answers each call some tens of milliseconds
+// late.
 // No probe can tell that from noise, and yet a hub or a leader there holds up every backup at several steps.
-// The kernel knows of the loss. So a node in a rush whose host is starved, where most of its cellmates' are not, demotes
-// itself. That takes no watch, and ends voteLife after its last word. See journal/entry-nodes-by-host.md.
+// The kernel knows of the loss. So a node in a rush whose host is starved, where most of its cellmates' are not,
+// demotes itself. That takes no watch, and ends voteLife after its last word. See journal/entry-nodes-by-host.md.
 const (
-	// A host is starved if it loses leastStarved thousandths of all its processor time. An idle one loses little of that.
+	// A host is starved if it loses leastStarved thousandths of all its processor time. An idle one loses little of
+	// that.
 	leastStarved = 400
-	// Its counters are read every theftGap, and the share is that since theftReadings ago, so one bad second is not enough.
+	// Its counters are read every theftGap, and the share is that since theftReadings ago, so one bad second is not
+	// enough.
 	theftGap      = time.Second
 	theftReadings = 2
 	// A reading that is older than theftLife says nothing.

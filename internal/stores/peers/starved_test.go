@@ -15,6 +15,7 @@ import (
 )
 
 func TestANodeInARushDemotesItselfWhileItsHostAloneIsStarved(t *testing.T) {
+	answer := func(_ context.Context, _ *vault.Identity, in *peers.Ping) (*peers.Ping, error) { return in, nil }
 	for name, c := range map[string]struct {
 		own, others float64 // the shares that the hosts lose
 		gap         time.Duration
@@ -45,9 +46,7 @@ func TestANodeInARushDemotesItselfWhileItsHostAloneIsStarved(t *testing.T) {
 			simulateCells(t, 1, 8, slowness, func(t *testing.T, _ *testnet.Memory, nodes []*node) {
 				for _, n := range nodes {
 					n.Map().Settings.FormatLevel = uint32(c.level)
-					write.Handle(n.server, func(_ context.Context, _ *vault.Identity, in *peers.Ping) (*peers.Ping, error) {
-						return in, nil
-					})
+					write.Handle(n.server, answer)
 				}
 				load := func(span time.Duration) {
 					for range span / c.gap {

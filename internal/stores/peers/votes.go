@@ -80,7 +80,8 @@ func (p *Peers) countVotes(id vault.NodeID, at vault.Site, needed int) {
 	c := &p.slowVotes
 	c.mu.Lock()
 	starved := c.isStarved(id)
-	voted := c.voters[id].within(voteLife) >= needed || starved || id == p.identity.Node && time.Since(c.toldSlow) < voteLife
+	told := id == p.identity.Node && time.Since(c.toldSlow) < voteLife
+	voted := c.voters[id].within(voteLife) >= needed || starved || told
 	c.mu.Unlock()
 	was, demoted, probation := wire.Slow(p.Node(id)), len(p.demotedAt(at)), p.probations[id]
 	slow := (voted || time.Now().Before(probation.until)) && (was || demoted < needed-1) // most of the cell stays to take the work
