@@ -76,7 +76,7 @@ So that cluster was started again alone, and a new fleet played nights of 104,00
 | Two | 11,700, 12,160, 12,160, 11,920 | 1.2 to 1.5 | 4.4 to 4.6 |
 | Four | 12,650, 12,910, 11,560, 12,910 | 1.1 to 1.7 | 4.4 to 5.0 |
 
-The age cost nothing, and two threads lost 6% where they had seemed to gain 10. So that change was taken out. The tables before this one have it, and 0.8.0 did not run beside these nights. @VERIFY@
+The age cost nothing, and two threads lost 6% where they had seemed to gain 10. So that change was taken out. The tables before this one have it, and 0.8.0 did not run beside these nights. Both listings and 274,560 restores then matched, and cleanup left 501 duplicates among 43 million chunks. No other nights had their restores compared.
 
 | Round 2 | 0.8.0 | Now |
 | --- | --- | --- |
@@ -102,7 +102,7 @@ A starved entry node gets an eighth of a rush's handshakes, and cannot even turn
 Traced backups began after the demotion and still took 1.3 to 1.8 s, against 0.4. Now a client whose connection was taken and then met 60 ms of silence dials a stand-in on another host, and 60 ms later a second.
 A refusal ahead of the handshake would cost a healthy cluster nothing, but it needs the starved node to run. It was not built.
 
-@GRAY@
+This has not been measured with 2,048 at once on 32 idle cores.
 
 ## The exact rules
 
