@@ -61,9 +61,21 @@ The first five rows had two starved nights and the others one, which raises thei
 
 On four crowded cores, holding back only the notices of commits saved nothing that showed, since the timer sends them within 50 ms anyway.
 
+## The code as it was kept
+
+It was not timed on 32 cores. These are 32 machines at once on four cores of a crowded host, where groups are smaller, and so weigh more. Each build played nights 2 to 6 twice, in turn.
+
+| Build | Nodes, ms a backup: the first run | The second | Median | Window, s: the median |
+| --- | --- | --- | --- | --- |
+| 0.8.0 | 58, 81, 64, 40, 46 | 44, 42, 44, 43, 51 | 45 | 1.11 |
+| 47736bef | 56, 44, 89, 70, 72 | 55, 34, 67, 34, 44 | 55 | 1.28 |
+| With these changes | 38, 59, 47, 38, 36 | 35, 29, 21, 26, 23 | **35** | 1.06 |
+
+A light load is no slower. The second night of `bench night --scale 0.01 --at-once 20` took 4.86 and 4.67 s before, and 4.59 and 4.51 s after. Its p99 went from 255 and 244 ms to 279 and 264.
+
 ## Wrong guesses
 
-- **That the fixes since 0.8.0 had cost the night something.** In `TestAnOrdinaryNightKeepsToItsCounts` both make the same calls, entries and syncs: 1,430 and 1,462 calls for the crowd, and 290 and 288 alone. Their CPU was not compared.
+- **That the fixes since 0.8.0 had cost the night something.** In `TestAnOrdinaryNightKeepsToItsCounts` both make the same calls, entries and syncs: 1,430 and 1,462 calls for the crowd, and 290 and 288 alone. Their CPU is in the table above, whose noise could hide a fifth.
 - **That the second night has work of its own.** It had 8 groups like any other, and no upload. On 32 cores its Hellos came over 2.1 s and not 1.1, a client cost 117 ms and not 72, and a sync took 8 ms and not 3.
   So the whole machine was slow, as it was for the next dozen nights. On four cores it was the longest of the later nights in one run of four, by a seventh. The cause in other sittings is not known.
 
