@@ -8,12 +8,9 @@ import (
 	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
-// prepareErasure has an erasure or a redaction judged by the current map, and as if the source's policies had just been applied.
+// prepareErasure has an erasure or a redaction judged by the confirmed map, and as if the source's policies had just been applied.
 // Unless it reports that the request is ready, it has logged something or failed, and the step is over.
 func (r request) prepareErasure(ctx context.Context, in *catalog.Intent, b *catalog.Backup) (ready bool, err error) {
-	if err := r.config.ConfirmForRemoval(ctx); err != nil {
-		return false, r.refuseOnceImpatient(ctx, in, err)
-	}
 	m := r.config.Peers.Map()
 	if r.Caller != nil {
 		if err := r.config.Admit(r.Caller.Identity()); err != nil {

@@ -139,6 +139,8 @@ type Service struct {
 	touched     atomic.Pointer[touch]     // the last call that the twin answered
 	touchFailed atomic.Bool               // and whether it has failed to answer a later one
 	allCutOff   atomic.Pointer[time.Time] // when no cellmate was last found to reach it
+	// ticketBarrier is when the last barrier that a ticket passed began.
+	ticketBarrier atomic.Pointer[time.Time]
 	// The calls to the twin that have failed, and how many had before the last Reunite.
 	missedTouches, reunitedAfter atomic.Uint64
 

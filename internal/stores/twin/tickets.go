@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"sync/atomic"
+	"time"
 
 	"github.com/lockvault/lockvault/internal/base/pace"
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -57,9 +58,17 @@ func (s *Service) fetchTicket(ctx context.Context, _ *vault.Identity, request *a
 	return ticket, err
 }
 
+// ticketBarrierLife is how long one barrier serves all tickets. A ticket of an older state is like one that was slow to
+// arrive: it can only perish sooner (R18).
+const ticketBarrierLife = 250 * time.Millisecond
+
 func (s *Service) serveTicket(ctx context.Context, _ *vault.Identity, request *api.TicketRequest) (*api.Ticket, error) {
-	if err := s.config.Log.Barrier(ctx); err != nil {
-		return nil, vault.NoEffect(err)
+	if last := s.ticketBarrier.Load(); last == nil || time.Since(*last) > ticketBarrierLife {
+		began := time.Now()
+		if err := s.config.Log.Barrier(ctx); err != nil {
+			return nil, vault.NoEffect(err)
+		}
+		s.ticketBarrier.Store(&began)
 	}
 	return view(s, func(r rsm.Reader) *api.Ticket { return s.TicketFor(r, request.Request) }), nil
 }

@@ -19,23 +19,32 @@ import (
 // waveLinger is about the time in which all of a wave reach their next step.
 const waveLinger = 10 * time.Millisecond
 
-// waveGap bounds the wait for the wave ahead, which may itself be waiting for a restore or for the other site.
-const waveGap = 250 * time.Millisecond
+// A wave follows the one ahead when that is halfway, going by how long the last one took. So a change waits for a quarter
+// of a wave on average, and only two waves' fixed costs are paid at once.
+const wavesAtOnce = 2
+
+// These bound that gap, since the last wave may have been a quick refusal, or have waited for a restore or the other site.
+const (
+	leastWaveGap   = 50 * time.Millisecond
+	longestWaveGap = 250 * time.Millisecond
+)
 
 // A call may wait for a restore's lease, so many run at once.
 var waveCallLimits = batch.Limits{InFlight: 1024, BatchWeight: 512, QueueWeight: 1 << 20, Gap: 25 * time.Millisecond, Linger: waveLinger}
 
 // waves holds changes back while the wave ahead is under way.
 type waves struct {
-	mu      sync.Mutex
-	blocked bool  // by the wave ahead
-	next    *wave // nil unless a change is waiting
+	mu       sync.Mutex
+	blocked  bool  // by the wave ahead
+	next     *wave // nil unless a change is waiting
+	lastTook time.Duration
 }
 
 type wave struct {
 	size, ended int
 	left        chan struct{}
 	// These are set as it leaves.
+	began   time.Time
 	cohort  *batch.Cohort
 	unblock *time.Timer
 }
@@ -65,8 +74,8 @@ func (w *waves) sendNext() {
 	if w.next, w.blocked = nil, next != nil; next == nil {
 		return
 	}
-	next.cohort = batch.NewCohort(next.size)
-	next.unblock = time.AfterFunc(waveGap, func() {
+	next.began, next.cohort = time.Now(), batch.NewCohort(next.size)
+	next.unblock = time.AfterFunc(min(max(w.lastTook/wavesAtOnce, leastWaveGap), longestWaveGap), func() {
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		w.sendNext()
@@ -77,7 +86,9 @@ func (w *waves) sendNext() {
 func (w *waves) end(of *wave) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	of.ended++
+	if of.ended++; of.ended == of.size {
+		w.lastTook = time.Since(of.began)
+	}
 	switch {
 	case of.ended < of.size || !of.unblock.Stop():
 	case of.size > 1 || w.next != nil: // its clients may each have another change to make
