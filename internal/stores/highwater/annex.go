@@ -33,7 +33,8 @@ func withChecksum(content []byte) []byte {
 	return binary.BigEndian.AppendUint32(content, crc32.ChecksumIEEE(content))
 }
 
-// OverwriteAnnex is SetAnnex for one of a fixed size that lies within a sector. Once it exists it is written in place, which a full disk allows.
+// OverwriteAnnex is SetAnnex for one of a fixed size. Once it exists it is written in place, which a full disk allows.
+// A loss of power can tear one that is larger than a sector.
 func (m *Mark) OverwriteAnnex(name string, content []byte) (err error) {
 	path, raw := m.fs.PathJoin(m.dir, name), withChecksum(content)
 	info, absent := m.fs.Stat(path)

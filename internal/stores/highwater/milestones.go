@@ -39,6 +39,11 @@ func (c Commit) milestone() Milestone { return Milestone{Backup: c.Backup, Era: 
 
 // readMilestones finds none in an annex that is missing, damaged or of another version.
 func (m *Mark) readMilestones() []Milestone {
+	if turn, erasures := m.readPair(); turn > 0 {
+		m.turn = turn
+		m.AllowPair()
+		return erasures
+	}
 	raw, err := m.Annex(milestonesAnnex)
 	if err == nil && len(raw) > 0 && raw[0] == milestonesVersion {
 		all := make([]Milestone, (len(raw)-1)/binary.Size(Milestone{}))
@@ -74,7 +79,7 @@ func (m *Mark) NameErasures(ids []vault.BackupID) error {
 			all = append(all, erasure)
 		}
 	}
-	return m.setErasures(all[max(len(all)-MaxErasures, 0):])
+	return m.setErasures(all[max(len(all)-MaxErasures, 0):], 1)
 }
 
 // KeepMilestones is for a cell that is known to be current, after Reset. It drops those that the log lacks, and takes the others into its era.
@@ -93,10 +98,14 @@ func (m *Mark) KeepMilestones(has func(Milestone) bool) error {
 	if named := m.stored().Commit; named != (Commit{}) && has(named.milestone()) {
 		kept.Commit = Commit{Backup: named.Backup, Era: m.era, Committed: min(named.Committed, kept.Level.Committed)}
 	}
-	return errors.Join(m.set(kept, true), m.setErasures(erasures))
+	writes := 1
+	if m.paired.Load() { // or what was dropped would come back if the newer of the pair were damaged
+		writes = 2
+	}
+	return errors.Join(m.set(kept, true), m.setErasures(erasures, writes))
 }
 
-func (m *Mark) setErasures(all []Milestone) error {
+func (m *Mark) setErasures(all []Milestone, writes int) error {
 	if slices.Equal(all, *m.erasures.Load()) {
 		return nil
 	}
@@ -105,9 +114,18 @@ func (m *Mark) setErasures(all []Milestone) error {
 	}
 	// Even if the write fails, so that what was dropped closes nothing while the node runs.
 	m.erasures.Store(&all)
-	raw, _ := binary.Append([]byte{milestonesVersion}, binary.BigEndian, all) // it fails only for types of no fixed size
-	if err := m.SetAnnex(milestonesAnnex, raw); err != nil {
-		return vault.Errorf(vault.Unavailable, "name backups beside the high-water mark: %w", err)
+	for range writes {
+		if err := m.writeErasures(all); err != nil {
+			return vault.Errorf(vault.Unavailable, "name backups beside the high-water mark: %w", err)
+		}
 	}
 	return nil
+}
+
+func (m *Mark) writeErasures(all []Milestone) error {
+	if m.paired.Load() {
+		return m.writePair(all)
+	}
+	raw, _ := binary.Append([]byte{milestonesVersion}, binary.BigEndian, all) // it fails only for types of no fixed size
+	return m.SetAnnex(milestonesAnnex, raw)
 }

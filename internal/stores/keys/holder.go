@@ -140,6 +140,9 @@ func (s *Service) wipeSlots(requests []wipe) ([]struct{}, error) {
 		all.names, all.removed = append(all.names, w.names...), max(all.removed, w.removed)
 		all.erased = append(all.erased, w.erased...)
 	}
+	if s.Peers.Map().Level() >= vault.ProofLevel {
+		s.Mark.AllowPair()
+	}
 	var marking errgroup.Group
 	marking.Go(func() error {
 		if err := s.Mark.Raise(highwater.Level{Removed: all.removed}); err != nil {
