@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 	"testing"
@@ -49,9 +50,13 @@ func (w *world) checkTallies() {
 			}
 			for own := range vault.Site(vault.Sites) {
 				spans := toRead(w, &state[own], &state[own.Other()])
-				for summary := range slices.Chunk(Summaries(&state[own.Other()], tally.Span{}, mostCommands), SummarySize) {
+				page := Summaries(&state[own.Other()], tally.Span{}, mostCommands)
+				require.Equal(w, summariesByLookUps(&state[own.Other()], mostCommands), page)
+				unlike := bytes.Join(slices.Collect(Unlike(&state[own], page)), nil)
+				for summary := range slices.Chunk(page, SummarySize) {
 					differs := Behind(&state[own], own, summary) || Missed(&state[own], own, summary)
 					require.True(w, !differs || tally.AnyHolds(spans, summary[:idSize]), "%v is hidden", vault.BackupID(summary))
+					require.True(w, !differs || bytes.Contains(unlike, summary), "%x is passed over", summary)
 				}
 			}
 		}

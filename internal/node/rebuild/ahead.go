@@ -133,7 +133,7 @@ func (s *Service) findMissed(ctx context.Context) (*missedRecords, error) {
 			return nil, err
 		}
 		state, release := s.Log.Snapshot()
-		for summary := range slices.Chunk(page, catalog.SummarySize) {
+		for summary := range catalog.Unlike(state, page) {
 			if catalog.Missed(state, s.Peers.Self().SiteID(), summary) {
 				missed.add("that of backup "+vault.BackupID(summary).String(), summary)
 			}
