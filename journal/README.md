@@ -33,6 +33,7 @@ the design moves on, so it may describe code that has gone. The last column says
 | [The small groups of a rush](small-groups-in-a-rush.md) | A group waits for the last readers, its log is thrifty, and Hellos share their reads of keys. The aim for the nodes' CPU is missed. | |
 | [Groups for every backup](commit-path.md) | A group has several packs and waits in a rush, and large uploads share their commits. The aims for small machines were missed. | |
 | [The cost of a group](cost-of-a-group.md) | An aged store stalled because every cell compacted between two groups. Large groups overlap again, and decisions go to the twin's leader. The aims for small machines are still missed. | |
+| [Erasures in the night](erasures-in-the-night.md) | An erasure crosses the link three times, not five. `bench night` waits for the chain of one backup, and its CPU rules the aim out. Cells compare their records in one scan. | |
 | [Resuming a backup](resuming.md) | Cleanup spares what an interrupted upload wrote, for 7 days. | |
 | [Reading the source](reading-the-source.md) | A backup notices memory maps, missing mounts, moved folders and secrets. | |
 | [Snapshots](snapshots.md) | A snapshot is saved under the live name, and only its changed files are read. | |

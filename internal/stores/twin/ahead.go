@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// Before its intent, an erasure needs this cell's clocks, the current map and the twin's clocks. Each answer need only be
-// newer than the request, so the three are asked for at once and cross the link together.
+// Before its intent, an erasure needs this cell's clocks, the current map and the twin's clocks. Each answer need
+// only be newer than the request, so the three are asked for at once and cross the link together.
 
 // earlyReadingLife is how long the twin's answer serves. An erasure that has waited longer for something else, such as
 // the guard, asks again, since the answer also brings the holds and revocations that the twin has taken alone (R26).

@@ -8,8 +8,8 @@ import (
 	"github.com/lockvault/lockvault/internal/log/rsm"
 )
 
-// prepareErasure has an erasure or a redaction judged by the confirmed map, and as if the source's policies had just been applied.
-// Unless it reports that the request is ready, it has logged something or failed, and the step is over.
+// prepareErasure has an erasure or a redaction judged by the confirmed map, and as if the source's policies had just
+// been applied. Unless it reports that the request is ready, it has logged something or failed, and the step is over.
 func (r request) prepareErasure(ctx context.Context, in *catalog.Intent, b *catalog.Backup) (ready bool, err error) {
 	m := r.config.Peers.Map()
 	if r.Caller != nil {

@@ -19,11 +19,11 @@ import (
 // waveLinger is about the time in which all of a wave reach their next step.
 const waveLinger = 10 * time.Millisecond
 
-// A wave follows the one ahead when that is halfway, going by how long the last one took. So a change waits for a quarter
-// of a wave on average, and only two waves' fixed costs are paid at once.
+// A wave follows the one ahead when that is halfway, going by how long the last one took. So a change waits for a
+// quarter of a wave on average, and only two waves' fixed costs are paid at once.
 const wavesAtOnce = 2
 
-// These bound that gap, since the last wave may have been a quick refusal, or have waited for a restore or the other site.
+// These bound that gap, since the last wave may have been a quick refusal, or have waited for a restore.
 const (
 	leastWaveGap   = 50 * time.Millisecond
 	longestWaveGap = 250 * time.Millisecond
