@@ -212,12 +212,15 @@ func (s *Service) flushInTurn(p *newPack) {
 		s.flush(p)
 		return
 	}
-	if p.err = s.sendAhead(p); p.err == nil {
-		p.err = s.window.run(s.life, func(patient bool) (err error) {
-			p.patient, p.geometry = patient, s.chooseGeometry(p)
-			p.cycles, err = s.storeTwice(p)
-			return err
-		})
+	store := func(patient bool) (err error) {
+		p.patient, p.geometry = patient, s.chooseGeometry(p)
+		p.cycles, err = s.storeTwice(p)
+		return err
+	}
+	if s.config.Peers.Map().Level() < vault.ProofLevel {
+		p.err = s.window.run(s.life, store)
+	} else if p.err = s.sendAhead(p); p.err == nil {
+		p.err = store(false)
 	}
 	s.finish(p)
 }

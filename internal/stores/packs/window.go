@@ -16,6 +16,7 @@ const quickFlush = site.CallTimeout / 3
 // window keeps large packs waiting here, where no deadline runs, rather than at a slow disk or link, where all
 // would miss theirs and be sent again. It has no limit until one does miss it. Then it lets one through at a time, and one
 // more for each that is quick. If even a single one is too slow, all get more time until one is quick.
+// It is needed only below level 5, where a shard has a deadline even while its disk advances.
 type window struct {
 	mu       sync.Mutex
 	limit    int // or 0

@@ -13,7 +13,7 @@ import (
 )
 
 // The cell's log shares the disk with the shards, and a disk serves its queue in order. So shards are read and
-// written in steps, of which the disk has no more than it finishes in about a second. The rest waits here. After a slow
+// written in steps, of which the disk has no more than it finishes in a few seconds. The rest waits here. After a slow
 // step, the next also waits for a write to the log that is late. See journal/busy-disks.md.
 
 const (
@@ -24,15 +24,16 @@ const (
 	cachedRead = 500 * time.Microsecond
 	// A step of a disk that keeps up takes under slowStep. After a slower one, it gives way for up to longestWay.
 	slowStep, longestWay = 100 * time.Millisecond, 5 * time.Second
-	diskQueue            = 400 * time.Millisecond
+	// Each step of a write costs a sync, so short ones would take most of a slow disk's time.
+	readsQueue, writesQueue = 400 * time.Millisecond, 2 * time.Second
 )
 
 var (
 	readLimits = pace.WindowLimits{
-		Least: 1, First: maxOpenFiles, Rested: maxOpenFiles, Most: ordinaryGets * maxOpenFiles, Queue: diskQueue,
+		Least: 1, First: maxOpenFiles, Rested: maxOpenFiles, Most: ordinaryGets * maxOpenFiles, Queue: readsQueue,
 	}
 	writeLimits = pace.WindowLimits{
-		Least: 64 << 10, First: 512 << 10, Rested: 2 << 20, Most: segmentBytes, Queue: diskQueue,
+		Least: 256 << 10, First: 1 << 20, Rested: 2 << 20, Most: segmentBytes, Queue: writesQueue,
 	}
 )
 

@@ -141,7 +141,7 @@ func TestP23_ACrowdOfWritesNeitherHoldsUpTheLogNorTimesOut(t *testing.T) {
 			assert.NoError(t, s.cell.put(t.Context(), 1, &PutRequest{Shard: raw, Begun: 1}))
 		})
 		require.Positive(t, longest)
-		require.Less(t, longest, 2*time.Second)
+		require.Less(t, longest, 6*time.Second)
 	})
 }
 
