@@ -44,7 +44,20 @@ The tester's script has 64 nodes on 10 Mbit/s with a buffer of 200 ms, and runs 
 | --- | --- | --- | --- |
 | Before, 24 backups of 12 MiB | 259 | 9% | 0; 0 |
 | After | 259 | 92% | 16; 0 |
+| After, again | 262 | 92% | 18; 0 |
 | After, 96 backups of 3 MiB | 258 | 93% | 80; 0 |
+| After, 256 nodes | 260 | 90% | 19; 0 |
+
+The others were still running, since the load needs 245 s. The first and third runs with the fix had an earlier form of the window.
+
+On a fast link of 20 ms, sixteen nodes and their clients shared three cores of a busy machine. The builds took turns, three times each.
+
+| | Before, s | After, s |
+| --- | --- | --- |
+| A first backup, of 8 MiB | 0.59, 0.33, 0.33 | 0.52, 0.44, 0.38 |
+| One of 400 MiB | 5.3, 5.0, 4.0 | 5.5, 3.9, 3.5 |
+| 16 of 32 MiB at once | 7.0, 5.8, 5.4 | 5.6, 4.5, 4.9 |
+| Their restores | 2.5, 1.5, 1.8 | 1.6, 1.5, 1.7 |
 
 ## What is left
 
