@@ -37,6 +37,9 @@ These are 160 commands, 51 at once, with nothing else going on, on 32 cores of a
 The first three changes were not timed apart. **The overlap spends most of the CPU that they save,** since there are more waves. It was kept because the window is the main job.
 On four busy cores, where the clients trickle in, it made 25 waves at each site in place of 10, and an erasure cost the nodes 18 ms against 15.
 
+In the night of real trees, with 32 machines on four busy cores and without its restores, the erasures ended after 1.47 and 1.49 s against 1.69 and 1.80, and the backups after 1.83 against 1.63 and 1.70.
+So where the cores are full, erasures only take their turn sooner: the windows were 3.08 and 3.36 s against 3.34 and 3.28. That night was not run on 32 cores.
+
 **What is left.** A lone command's 112 ms are 60 of crossings, about 20 of the client's start and end, and five rounds of the logs. Its CPU is nearly all the fixed cost of a wave.
 Joining the audit entry's two commands to their neighbours would save 2 of the 7 entries, or by the counts about 2 ms an erasure. That was not built. The receipt's syncs stay, since the command says that it is saved.
 
@@ -60,7 +63,7 @@ The last backup never waited for cleanup, and the cores were as idle in every ha
 | Preparing | 77 | The opening 10, and then the pack 68 beside the twin's opening 45 |
 | Committing | 103 | The intent 18, and two crossings with their rounds and marks 80 |
 
-Only 60 ms are the link. The rest is steps in a row on a few threads, most of which grow with the group. A trial build switched designs between the nights of three runs, each without cleanup:
+Only 60 ms are the link. The rest is steps in a row on a few threads, most of which grow with the group. [A trial build](trials/night-switches.patch) switched designs between the nights of three runs, each without cleanup:
 
 | Design | Window, s | The nodes' CPU, s | Verdict |
 | --- | --- | --- | --- |
