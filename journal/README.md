@@ -148,7 +148,7 @@ the design moves on, so it may describe code that has gone. The last column says
 | [A refill over a thin link](refill-over-a-thin-link.md) | The bytes asked for follow the delay that they cause. On a thin link they are parts of chunks. | |
 | [One source's many backups](sources-take-turns.md) | They take turns to send while the nodes are busy. | |
 | [Sharing the link between the sites](the-link-between-the-sites.md) | Large packs cross in pieces, within one window for the site. A node whose piece was quick sends whole packs. | |
-| [Busy disks](busy-disks.md) | Shards go in steps of about a second, give way to the log, and have no deadline while their disk advances. | |
+| [Busy disks](busy-disks.md) | Shards go in steps of a few seconds, give way to the log, and have no deadline while their disk advances. | |
 | [The door](the-door.md) | Nodes promise a wait and take on what they can finish. Clients move on evidence. | |
 | [A node killed or paused at the peak](failover.md) | Stale index entries cost more than the election. In a rush a silent node is given up sooner. A paused entry node costs about 1 s. | |
 | [Stalls and overload](stalls-and-overload.md) | Nodes ping a silent one side by side, and repair gives way to clients. | |

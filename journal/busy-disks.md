@@ -8,7 +8,7 @@ P23's page has three earlier tries. Each mended one of these, and failed by anot
 
 ## The design
 
-1. **Steps.** Shards are read and written in steps, and `pace.Window` gives the disk no more of them than it finishes in about a second. A fast disk takes a whole group in one step, as before.
+1. **Steps.** Shards are read and written in steps, and `pace.Window` gives the disk no more of them than it finishes in about a second for reads, and in a few for writes. A fast disk takes a whole group in one step, as before.
 2. **The log goes first.** After a step of over 0.1 s, the next waits for a write of the log or a pulse that is late, for 5 s at most. A sync is several requests in a row, and only the first now meets a queue.
 3. **No deadline while the disk advances.** A caller whose shard is 20 s late asks its holder whether the disk has finished such work in that time, and is stuck on none. If so, it waits on, for up to half an hour. A disk that hangs is given up as soon as before.
 
@@ -31,13 +31,22 @@ Reads of under 0.5 ms each come from memory, and do not widen the window. Otherw
 
 Each is one run of real processes on busy cores, with ext4 on loop devices that `qemu-storage-daemon` throttled.
 
-| Disks and load | Before | After |
+That rig makes each sync dear: at 0.3 MB/s a disk that was always busy wrote only 0.1.
+
+| Disks and load | Build | Outcome |
 | --- | --- | --- |
-| 2 requests a second, 32 restores | 6 exited 5, and the rest took 92 s | All were right after 142 s |
-| 0.1 MB/s, 30 backups of 4 MiB | All exited 5 within 176 s, and nodes ended themselves | None failed, and `status` stayed healthy. 6 were saved after 560 s |
+| 2 requests a second, 32 restores | Before | 6 exited 5, and the rest took 92 s |
+| | After, twice | All were right, after 142 and 131 s |
+| 0.3 MB/s, 30 backups of 4 MiB | Before | All were saved in 422 s, and `status` was degraded in four looks of eight |
+| | Steps of 2 s and 256 KiB at least | All were saved in 355 s, and `status` stayed healthy |
+| 0.3 MB/s, 30 of 8 MiB | Steps of 0.4 s and 64 KiB at least | None failed, but only 3 were saved in 560 s. The syncs took most of the disk's time, so this was not kept |
+| 0.1 MB/s, 30 of 4 MiB | Before | All exited 5 within 176 s, and nodes ended themselves |
+| | Steps of 0.4 s and 64 KiB at least, three runs of 560 s | 0, 2 and 3 exited 5, and 6, 4 and 3 were saved. No node ended itself |
+| 0.1 MB/s, 30 of 1 MiB | Steps of 2 s and 256 KiB at least | **20 exited 5, and at least three nodes ended themselves** |
 
 ## What is left
 
+- Crowds can still fail on disks of 0.1 MB/s.
 - Rewrites of compaction are not stepped. They give way to clients already.
 - A disk that turns slow holds the log up for one group, before its window knows.
 - If the disk needs over 20 s for the log's own sync, backups still fail.

@@ -45,10 +45,12 @@ The tester's script has 64 nodes on 10 Mbit/s with a buffer of 200 ms, and runs 
 | Before, 24 backups of 12 MiB | 259 | 9% | 0; 0 |
 | After | 259 | 92% | 16; 0 |
 | After, again | 262 | 92% | 18; 0 |
+| After, a third time | 256 | 94% | 18; 0 |
+| After, three at a time | 261 | 92% | 20; 0 |
 | After, 96 backups of 3 MiB | 258 | 93% | 80; 0 |
 | After, 256 nodes | 260 | 90% | 19; 0 |
 
-The others were still running, since the load needs 245 s. The first and third runs with the fix had an earlier form of the window.
+The others were still running, since the load needs 245 s. The first run with the fix, and that of 96 backups, had an earlier form of the window.
 
 On a fast link of 20 ms, sixteen nodes and their clients shared three cores of a busy machine. The builds took turns, three times each.
 
@@ -61,6 +63,7 @@ On a fast link of 20 ms, sixteen nodes and their clients shared three cores of a
 
 ## What is left
 
+- In the one recorded check with `net_full_link`, 1 of 2,926 requests failed: a small backup on 4 Mbit/s outlasted the check's upload timeout of 6 s. The cores were overloaded, and it was not traced. So that fault is not in `.ci/run`.
 - Packs under 512 KiB and the groups of small backups are not paced. They are the nightly window's, and have [the door](the-door.md).
 - A pack of 600 KiB waits behind older ones of 8 MiB.
 - A link that turns thin in mid-flow first carries the whole packs of the nodes that had passes, up to 32 MiB from each.

@@ -1,6 +1,6 @@
 # P23: On slow disks, many backups at once finished nothing
 
-Fixed for crowds, which no longer fail on disks of 0.1 MB/s. [Busy disks](../busy-disks.md) has the last fix, and this page the earlier ones. Backups still fail if the log's own sync takes over 20 s.
+Partly fixed. Crowds finish on disks of 0.3 MB/s, and can still fail on 0.1. [Busy disks](../busy-disks.md) has the last fix, and this page the earlier ones. Backups still fail if the log's own sync takes over 20 s.
 
 **Who found it.** A tester, on throttled disks. A developer reproduced it on real processes.
 
