@@ -99,10 +99,23 @@ The age cost nothing, and two threads lost 6% where they had seemed to gain 10. 
 ## A starved host on one machine
 
 A starved entry node gets an eighth of a rush's handshakes, and cannot even turn them away. Each such client waited 0.4 s, and then dialled the node's stand-in, which could be on the same host.
-Traced backups began after the demotion and still took 1.3 to 1.8 s, against 0.4. Now a client whose connection was taken and then met 60 ms of silence dials a stand-in on another host, and 60 ms later a second.
+Traced backups began after the demotion and still took 1.3 to 1.8 s, against 0.4. Now a client whose connection was taken and then met 180 ms of silence dials a stand-in on another host, and as much later a second.
 A refusal ahead of the handshake would cost a healthy cluster nothing, but it needs the starved node to run. It was not built.
 
-This has not been measured with 2,048 at once on 32 idle cores.
+At first that was 60 ms, as in all the nights above. These runs had sixteen nodes with an address each, and 512 at once, on four cores of a busy machine. The two starved nodes ran for 4 ms of every 100.
+
+| Three runs each, in turn | Before | With 60 ms |
+| --- | --- | --- |
+| The starved night: p99, s | 2.2, 1.8, 1.4 | 1.7, 1.4, 1.6 |
+| Its backups a second | 740, 820, 1,270 | 740, 900, 850 |
+| Its repeated calls | 870 to 1,050 | 260 to 460 |
+| The healthy night before it: backups a second | 890, 1,110, 1,310 | **800, 720, 1,110** |
+
+So being late added work again: healthy handshakes often take that long there, and each spare that wins makes small groups at a stand-in. With no fault, one build had a mean of 1,180 a second without spares and 980 with 60 ms,
+over six nights each, and 1,120 with 150 ms, over four. So the wait is 180 ms, which gives up much of the gain. @LAST@
+
+**The aims for 2,048 at once on 32 idle cores were not measured, and are most likely missed.** The backups that a node holds when it falls ill are 1% of such a night, and take the verdict's time, a question's and a whole backup more.
+A third night with no fault has only 88% of the second's pace, and an eighth of the backups still wait 180 or 360 ms. The refusal ahead of the handshake is the next thing to try.
 
 ## The exact rules
 

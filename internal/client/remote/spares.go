@@ -9,12 +9,13 @@ import (
 
 // Each small backup is a new process, which knows nothing of the cell's slow nodes. A starved entry node cannot even
 // turn its share of a rush away: its kernel takes the connections, and the handshakes queue. So a client whose
-// connection was taken at once, and then met silence, dials a stand-in long before hedgeAfter.
+// connection was taken at once, and then met silence, dials a stand-in before hedgeAfter.
 // That costs a few handshakes at most, and no backup does its work twice.
 
 const (
 	// A spare is dialled once a node has been silent for spareAfter and spareTrips round trips.
-	spareAfter = 60 * time.Millisecond
+	// Healthy nodes on busy processors often take 60 ms, and spares as early as that cost them a seventh of their pace.
+	spareAfter = 180 * time.Millisecond
 	spareTrips = 3
 	mostSpares = vault.CellFailures
 )

@@ -28,8 +28,8 @@ func TestASmallBackupSoonDialsAStandInForAnEntryNodeThatSaysNothing(t *testing.T
 		"the entry node is mute":      {hosts: 8, paused: []int{1}, dials: 2, before: 2 * spareAfter},
 		"and so is its stand-in":      {hosts: 8, paused: []int{1, 5}, dials: 3, before: 3 * spareAfter},
 		"the client is far away":      {hosts: 8, trip: 100 * ms, queue: 200 * ms, dials: 1, before: hedgeAfter},
-		"all are behind":              {hosts: 8, queue: 300 * ms, dials: 1 + mostSpares, before: hedgeAfter},
-		"all are behind, on one host": {hosts: 1, queue: 300 * ms, dials: 1, before: hedgeAfter},
+		"all are behind":              {hosts: 8, queue: 380 * ms, dials: 1 + mostSpares, before: hedgeAfter},
+		"all are behind, on one host": {hosts: 1, queue: 380 * ms, dials: 1, before: hedgeAfter},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
