@@ -163,7 +163,7 @@ the design moves on, so it may describe code that has gone. The last column says
 | [Refsets as differences](refsets-as-differences.md) | Chains of up to 15 differences take 0.17 to 0.23 of the bytes. Earlier refsets are refiled in the background. | |
 | [Sizing a hospital](sizing.md) | The arithmetic for 52,000 machines and 60 PB. Space sets the number of nodes, and the index their memory. | |
 | [Saved marks](saved-marks.md) | Voters keep each generation's union in files, and the log has their checksums. | |
-| [Entry nodes by host](entry-nodes-by-host.md) | They are dealt over the hosts, a starved host's nodes step aside, and a client soon dials a stand-in. The night gains 1.2 to 1.4 times, and not two. | |
+| [Entry nodes by host](entry-nodes-by-host.md) | They are dealt over the hosts, and a starved host's nodes step aside. The night gains 1.2 to 1.4 times, and not two. | |
 | [Separate machines](separate-machines.md) | Leaders are spread over hosts. Calls grew with the square of the cells. | Its fronts and lingering, by [catalog cells](catalog-cells.md) |
 | [Catalog cells](catalog-cells.md) | One mode at every size, and few cells take the backups. | Its figures for one machine, by [quiet cells](quiet-cells.md) |
 | [Quiet cells](quiet-cells.md) | Cells that only hold packs give way to the night. A thousand nodes cost 1.6 times the CPU of 16, and still miss their aim. | |

@@ -25,7 +25,7 @@ This is the first set, with 104,000 backups a night. Each figure is one later ni
 | Seven, placed by host | 8,500, 9,800, 10,100, 10,500 | 1.7 to 2.3 | 4.5 to 5.7 |
 | Two threads a node, and not four, which was dropped later | 10,200, 11,300, 11,900 | 1.3 to 2.6 | 3.9 to 4.7 |
 | The hub's host kept free, and its memory as a table | 10,800, 10,800 | 2.1 to 2.3 | 4.1 to 4.5 |
-| Stand-ins dialled early | 10,300, 10,300, 10,900 | 1.7 to 2.5 | 4.2 to 4.3 |
+| Stand-ins dialled early, which was dropped too | 10,300, 10,300, 10,900 | 1.7 to 2.5 | 4.2 to 4.3 |
 
 The last two rows show no gain in a later night. With four threads, the last build had 10,300 in one night.
 **A first night** went from 3,400 a second to 5,100 with all of these, after 3,300 with seven entry nodes alone. Its lookups fell from 430 to 260 ms, and its offers from 500 to 130.
@@ -99,10 +99,10 @@ The age cost nothing, and two threads lost 6% where they had seemed to gain 10. 
 ## A starved host on one machine
 
 A starved entry node gets an eighth of a rush's handshakes, and cannot even turn them away. Each such client waited 0.4 s, and then dialled the node's stand-in, which could be on the same host.
-Traced backups began after the demotion and still took 1.3 to 1.8 s, against 0.4. Now a client whose connection was taken and then met 180 ms of silence dials a stand-in on another host, and as much later a second.
+Traced backups began after the demotion and still took 1.3 to 1.8 s, against 0.4. Stand-ins are now on other hosts. In [a trial](trials/early-stand-ins.patch), a client whose connection was taken and then met silence also dialled one early, and as much later a second.
 A refusal ahead of the handshake would cost a healthy cluster nothing, but it needs the starved node to run. It was not built.
 
-At first that was 60 ms, as in all the nights above. These runs had sixteen nodes with an address each, and 512 at once, on four cores of a busy machine. The two starved nodes ran for 4 ms of every 100.
+At first that was after 60 ms, as in the second set's nights above. These runs had sixteen nodes with an address each, and 512 at once, on four cores of a busy machine. The two starved nodes ran for 4 ms of every 100.
 
 | Three runs each, in turn | Before | With 60 ms |
 | --- | --- | --- |
@@ -112,10 +112,10 @@ At first that was 60 ms, as in all the nights above. These runs had sixteen node
 | The healthy night before it: backups a second | 890, 1,110, 1,310 | **800, 720, 1,110** |
 
 So being late added work again: healthy handshakes often take that long there, and each spare that wins makes small groups at a stand-in. With no fault, one build had a mean of 1,180 a second without spares and 980 with 60 ms,
-over six nights each, and 1,120 with 150 ms, over four. So the wait is 180 ms, which gives up much of the gain. @LAST@
+over six nights each, and 1,120 with 150 ms, over four. With 180 ms, one pair of runs showed no gain in the starved night: a p99 of 1.7 s against 1.5. On separate machines none had shown either. **So the early dial was taken out.**
 
 **The aims for 2,048 at once on 32 idle cores were not measured, and are most likely missed.** The backups that a node holds when it falls ill are 1% of such a night, and take the verdict's time, a question's and a whole backup more.
-A third night with no fault has only 88% of the second's pace, and an eighth of the backups still wait 180 or 360 ms. The refusal ahead of the handshake is the next thing to try.
+A third night with no fault has only 88% of the second's pace, and an eighth of the backups still wait 0.4 s for a handshake. The refusal ahead of the handshake is the next thing to try.
 
 ## The exact rules
 

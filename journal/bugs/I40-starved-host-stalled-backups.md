@@ -7,9 +7,7 @@ Partly fixed. No backup fails.
 **Cause.** Each backup is a new process, which does not know that its entry node is demoted, and that node was too starved to turn it away. The client waited 0.4 s for the handshake,
 and then went to the node's one stand-in, which could be on the same host.
 
-**Fix.** An entry node has two stand-ins, on other hosts if there are any. A small backup dials the next after 180 ms of silence and three round trips.
+**Fix.** An entry node has two stand-ins, on other hosts if there are any. The wait for the handshake is unchanged: a shorter one slowed healthy nights.
 [The journal](../entry-nodes-by-host.md#a-starved-host-on-one-machine) has the figures, and what is left.
 
-**Cost.** Where all entry nodes are that far behind, a backup makes up to three handshakes. It did so after 0.4 s before.
-
-**Tests.** `TestASmallBackupSoonDialsAStandInForAnEntryNodeThatSaysNothing` and `TestAnEntryNodesStandInIsNoEntryNodeAndOnAnotherHost`.
+**Test.** `TestAnEntryNodesStandInIsNoEntryNodeAndOnAnotherHost`.

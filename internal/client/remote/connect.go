@@ -28,7 +28,7 @@ const (
 //
 // One that is queuing is among thousands. If a stall made each dial every node, the handshakes
 // would outlast it. So it adds nodes ever more slowly, and takes a mute one that has answered after all.
-func (c *Cluster) connect(ctx context.Context, nodes []*site.Node, queuing bool, spares int) (*site.Node, error) {
+func (c *Cluster) connect(ctx context.Context, nodes []*site.Node, queuing bool) (*site.Node, error) {
 	if len(nodes) == 0 {
 		return nil, vault.Errorf(vault.Unavailable, "the cluster's map lists no node to ask")
 	}
@@ -58,8 +58,6 @@ func (c *Cluster) connect(ctx context.Context, nodes []*site.Node, queuing bool,
 	defer hedge.Stop()
 	var failure error
 	dial(1)
-	early := c.newEarlyHedge(spares)
-	defer early.stop()
 	var mute []*site.Node
 	stalled := false
 	for failed, hedges := 0, 0; failed < len(nodes); {
@@ -78,10 +76,6 @@ func (c *Cluster) connect(ctx context.Context, nodes []*site.Node, queuing bool,
 			if hedges++; !queuing || hedges == 1 {
 				dial(dialled + 1)
 			} else if hedges%slowestHedge == 0 || slowestHedge%hedges == 0 {
-				dial(1)
-			}
-		case due := <-early.due():
-			if len(outcomes) == 0 && early.calls(due, nodes, dialled) {
 				dial(1)
 			}
 		case result := <-outcomes:

@@ -91,7 +91,7 @@ func (d direct) dial(ctx context.Context) *site.Node {
 	dialling, cancel := context.WithTimeout(ctx, directPatience)
 	defer cancel()
 	c := d.cluster
-	node, err := c.connect(dialling, d.nodes, false, 0)
+	node, err := c.connect(dialling, d.nodes, false)
 	if err != nil && ctx.Err() == nil {
 		c.unreached.Store(d.cell, nil)
 		d.avoidCell()

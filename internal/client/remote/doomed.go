@@ -36,7 +36,7 @@ func (c *Cluster) awaitAny(ctx context.Context, nodes []*site.Node) *site.Node {
 	defer cancel()
 	mayRun := func(n *site.Node) bool { return !c.pool.At(n.Address, n.NodeID()).Stopped() }
 	for {
-		if node, err := c.connect(ctx, nodes, false, 0); err == nil {
+		if node, err := c.connect(ctx, nodes, false); err == nil {
 			return node
 		}
 		if !slices.ContainsFunc(nodes, mayRun) || !pace.Sleep(ctx, wire.DefaultPatience/4) {

@@ -226,6 +226,6 @@ func TestAStarvedClientDoesNotTakeSilenceForAnOutage(t *testing.T) {
 		return os.ErrDeadlineExceeded
 	}})
 	starve(t, 1500*time.Millisecond)
-	_, err := cluster.connect(t.Context(), cluster.Map().Nodes[:1], true, 0)
+	_, err := cluster.connect(t.Context(), cluster.Map().Nodes[:1], true)
 	require.True(t, maybeOverload(err), "%v", err)
 }

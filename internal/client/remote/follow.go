@@ -29,7 +29,7 @@ func (r Route) askForNodes(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, ElectionPatience)
 	defer cancel()
 	c, known := r.cluster, r.cluster.Map()
-	node, err := c.connect(ctx, r.candidates(known), true, 0)
+	node, err := c.connect(ctx, r.candidates(known), true)
 	if err != nil {
 		_ = c.askAround(ctx, r.candidates(known)) // they may all have been replaced
 		return

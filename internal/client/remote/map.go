@@ -70,7 +70,7 @@ func (c *Cluster) askAround(ctx context.Context, tried []*site.Node) error {
 			nodes = append(nodes, &site.Node{Site: n.Site, Address: n.Address})
 		}
 	}
-	node, err := c.connect(ctx, nodes, false, 0)
+	node, err := c.connect(ctx, nodes, false)
 	if err != nil {
 		return err
 	}
