@@ -27,9 +27,11 @@ the slowest backup took under 2 s in 18 runs of 20, and 2.2 and 2.8 s in the oth
 **An entry node that cannot be demoted.** Every call of over 0.9 s was traced, in eight runs of which four failed. The late backups were those of the freezing node's partner at the twin.
 Its calls to "any member" always start at that node, and took up to 9.5 s, since each thaw of a millisecond answered a ping. Such a call now leaves a node that has lately been silent and is so again for 0.6 s,
 if the next node in line answers a ping within 0.2 s (`peers/frozen.go`). That witness keeps a full link from counting as a freeze. The caller then asks the node last for 5 s.
-It costs a timer for each call to another cell. In 75 runs the slowest backup then took 0.6 to 1.8 s.
+It costs a timer for each call to another cell. Those calls then took 1.4 s at most.
 
-**Still open.** A freezing leader or hub that cannot be demoted stalled backups for 4 to 9 s, in 16 runs of 16. One caller cannot pass those over: a spare hub knows of no race, and a leader needs an election.
+**Still open.** The freezing node's own clients are still late in two runs of five, by up to 13 s. That was not traced. While clients dialled a stand-in after 60 ms, 75 runs of 75 stayed under 1.8 s,
+but [that slowed healthy nights](../entry-nodes-by-host.md#a-starved-host-on-one-machine).
+A freezing leader or hub that cannot be demoted stalled backups for 4 to 9 s, in 16 runs of 16. One caller cannot pass those over: a spare hub knows of no race, and a leader needs an election.
 
-**Tests.** `TestN78_ANodeThatFreezesAgainAndAgainStallsBackupsTwoSecondsAtMost`. With demotion off, `TestN78_AFreezingEntryNodeThatCannotBeDemotedStallsBackupsTwoSecondsAtMost`
-and `TestKnownBug_N78_AFreezingLeaderOrHubThatCannotBeDemotedStallsBackups`.
+**Tests.** `TestN78_ANodeThatFreezesAgainAndAgainStallsBackupsTwoSecondsAtMost`. With demotion off, `TestN78_TheTwinPassesOverAFreezingNodeThatCannotBeDemoted`
+and `TestKnownBug_N78_AFreezingNodeThatCannotBeDemotedStallsBackups`.
