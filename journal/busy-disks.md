@@ -44,9 +44,16 @@ That rig makes each sync dear: at 0.3 MB/s a disk that was always busy wrote onl
 | | Steps of 0.4 s and 64 KiB at least, three runs of 560 s | 0, 2 and 3 exited 5, and 6, 4 and 3 were saved. No node ended itself |
 | 0.1 MB/s, 30 of 1 MiB | Steps of 2 s and 256 KiB at least | **20 exited 5, and at least three nodes ended themselves** |
 
+Last, steps of 2 s were compared with two floors, side by side for 215 s. No backup failed in that time. The lower floor was kept, and has not been run to the end.
+
+| Least and first step | 0.3 MB/s, 30 of 4 MiB | 0.1 MB/s, 30 of 1 MiB |
+| --- | --- | --- |
+| 256 KiB and 1 MiB | 10 saved, and degraded once | None saved, and the cell lost its leader |
+| 64 KiB and 512 KiB | 13 saved, and healthy | 1 saved, and healthy |
+
 ## What is left
 
-- Crowds can still fail on disks of 0.1 MB/s.
+- Crowds may still fail on disks of 0.1 MB/s.
 - Rewrites of compaction are not stepped. They give way to clients already.
 - A disk that turns slow holds the log up for one group, before its window knows.
 - If the disk needs over 20 s for the log's own sync, backups still fail.

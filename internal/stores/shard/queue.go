@@ -33,7 +33,7 @@ var (
 		Least: 1, First: maxOpenFiles, Rested: maxOpenFiles, Most: ordinaryGets * maxOpenFiles, Queue: readsQueue,
 	}
 	writeLimits = pace.WindowLimits{
-		Least: 256 << 10, First: 1 << 20, Rested: 2 << 20, Most: segmentBytes, Queue: writesQueue,
+		Least: 64 << 10, First: 512 << 10, Rested: 2 << 20, Most: segmentBytes, Queue: writesQueue,
 	}
 )
 
