@@ -33,6 +33,7 @@ type load struct{ calls, bytes int64 }
 type budget struct {
 	limit        load
 	calls, bytes atomic.Int64
+	crawling     atomic.Int64 // those of the bytes whose requests arrive slowly
 }
 
 func (b *budget) fits(bytes int) bool {

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"encoding/binary"
+	"errors"
 	"sync"
 
 	"github.com/lockvault/lockvault/internal/base/buf"
@@ -29,7 +30,7 @@ const (
 	frameRefusal frameType = 4 // the handler never ran; detail: a vault.Kind
 	frameCancel  frameType = 5
 	framePing    frameType = 6
-	framePong    frameType = 7
+	framePong    frameType = 7 // detail and call: a step of the request that is arriving, or zeros
 	frameGoodbye frameType = 8 // refuses every unanswered call; detail: a vault.Kind
 )
 
@@ -144,3 +145,14 @@ func parseError(h header, body []byte) error {
 type unanswered struct{ error }
 
 func (e unanswered) Unwrap() error { return e.error }
+
+// linkError marks a failure of the connection, as against anything that a node has said.
+type linkError struct{ error }
+
+func (e linkError) Unwrap() error { return e.error }
+
+// Broken reports whether a call failed because its connection broke or fell silent, or could not be made.
+func Broken(err error) bool {
+	_, broken := errors.AsType[linkError](err)
+	return broken
+}

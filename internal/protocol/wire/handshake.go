@@ -57,7 +57,8 @@ func (c *outbound) secure(ctx context.Context) error {
 		if errors.Is(refusal, vault.Unavailable) {
 			return c.unreachable(refusal)
 		}
-		return vault.Errorf(vault.Denied, "%s is not a node of the cluster that this configuration is for: %s", c.remote.address, refusal.Error())
+		return strangerError{vault.Errorf(vault.Denied,
+			"%s is not a node of the cluster that this configuration is for: %s", c.remote.address, refusal.Error())}
 	}
 	peer, err := identify(c.tls, config.Identify)
 	switch {
@@ -95,17 +96,29 @@ func (c *outbound) shakeHands(ctx context.Context, settings *tls.Config) (refusa
 	}
 	_ = c.socket.flush() // the alert is a courtesy
 	_ = conn.Close()
+	if _, notTLS := errors.AsType[tls.RecordHeaderError](err); notTLS {
+		return nil, strangerError{c.unreachable(err)}
+	}
 	if isLinkError(err) && !isAlert(err) {
 		return nil, c.unreachable(err)
 	}
 	return err, nil
 }
 
-// isLinkError tells a broken connection, or one to something else, from a bad certificate.
+type strangerError struct{ error }
+
+func (e strangerError) Unwrap() error { return e.error }
+
+// Stranger reports whether something other than a node took the connection, as a network's login page does.
+func Stranger(err error) bool {
+	_, stranger := errors.AsType[strangerError](err)
+	return stranger
+}
+
+// isLinkError tells a broken connection from a bad certificate.
 func isLinkError(err error) bool {
 	_, network := errors.AsType[net.Error](err)
-	_, notTLS := errors.AsType[tls.RecordHeaderError](err)
-	return network || notTLS || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.ErrClosedPipe)
+	return network || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.ErrClosedPipe)
 }
 
 // isAlert reports whether the other end broke off a handshake, and said so.

@@ -3,6 +3,7 @@ package wire
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -27,6 +28,9 @@ type Lender interface {
 // ErrLeft is the cause, perhaps wrapped, with which to cancel a call that goes to another node instead.
 // Its caller will not know of that, and reuses the bytes. So if they are still being written, the connection is closed.
 var ErrLeft = errors.New("the call has left the node")
+
+// ErrTooLarge is the cause with which to cancel a call that is made again in smaller pieces. Its connection is closed.
+var ErrTooLarge = fmt.Errorf("%w, since it is too large for its link", ErrLeft)
 
 // LendField implements Lend for a bytes field, which may be a repeated one.
 func LendField(message proto.Message, name protoreflect.Name) (rest Message, parts [][]byte) {

@@ -26,9 +26,13 @@ type outbound struct {
 	lateLookup chan struct{} // closed once the dial has waited too long for a name server
 	load       atomic.Int32  // len(waiting)
 	ended      atomic.Bool
-	heard      atomic.Bool // since the last tick
-	queuing    atomic.Bool // see Pool.Queue
-	lookingUp  atomic.Bool // the dial waits for a name server, so the silence is not the node's
+	heard      atomic.Bool            // since the last tick
+	queuing    atomic.Bool            // see Pool.Queue
+	lookingUp  atomic.Bool            // the dial waits for a name server, so the silence is not the node's
+	carried    atomic.Int64           // see Remote.Proven
+	invested   atomic.Int64           // the time that the message under way has been seen to take
+	reported   int                    // the reader's: bytes of unanswered requests that pongs have told of
+	via        atomic.Pointer[string] // the proxy, if there is one
 
 	// Guarded by mu.
 	waiting     map[uint32]*pending
@@ -43,6 +47,7 @@ type outbound struct {
 type pending struct {
 	frame   *frame // ours only while round is the stream's
 	round   uint64
+	size    int // of the request
 	done    chan struct{}
 	body    body
 	borrows bool // see CallOnLoan
@@ -57,14 +62,18 @@ func dial(remote *Remote, lane int) *outbound {
 	c := &outbound{remote: remote, lane: lane, stopDial: cancel, dialled: make(chan struct{}), waiting: map[uint32]*pending{}}
 	c.writing, c.levels, c.lateLookup = true, remote.pool.config.Levels, make(chan struct{})
 	c.socket.sent = &remote.pool.sent
-	c.socket.onRead = func() {
+	c.socket.stall = silenceTimeout // the watch judges sooner
+	c.socket.onRead = func(bytes int) {
 		c.heard.Store(true)
 		remote.reads.Add(1)
+		if last, stepped := c.arrival.note(bytes); stepped && !c.socket.handshaking {
+			c.noteStep(last)
+		}
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.startWatch()
-	go c.run(context.WithValue(ctx, lookingUpKey{}, &c.lookingUp))
+	go c.run(context.WithValue(context.WithValue(ctx, lookingUpKey{}, &c.lookingUp), viaKey{}, &c.via))
 	return c
 }
 
@@ -76,6 +85,8 @@ func (c *outbound) run(ctx context.Context) {
 			end.state = healthy
 		} else if isSilentResolver(err) {
 			end.state = silent
+		} else if Broken(err) && c.remote.makesDoWithout() {
+			end = ending{cause: errStale, nothingRan: true}
 		}
 		c.fail(end)
 		return
@@ -93,6 +104,19 @@ func (c *outbound) awaitsFirstCall() bool {
 	defer c.mu.Unlock()
 	c.writing = len(c.queue) > 0 || !c.queuing.Load()
 	return !c.writing
+}
+
+// isOpen reports whether a connection, which may be nil, has shaken hands and has not ended.
+func (c *outbound) isOpen() bool {
+	if c == nil || c.ended.Load() {
+		return false
+	}
+	select {
+	case <-c.dialled:
+		return c.dialErr == nil
+	default:
+		return false
+	}
 }
 
 func (c *outbound) queuedBytes() int {
@@ -114,7 +138,7 @@ func (c *outbound) unreachable(cause error) error {
 	if errors.Is(cause, syscall.ECONNREFUSED) { // which, unlike a missing route, shows that the link works
 		return vault.Errorf(vault.Unavailable, "cannot reach %s: %w", c.remote.address, cause)
 	}
-	return vault.Errorf(vault.Unavailable, "cannot reach %s: %s", c.remote.address, cause.Error())
+	return linkError{vault.Errorf(vault.Unavailable, "cannot reach %s: %s", c.remote.address, cause.Error())}
 }
 
 // receive hands out answers until the connection ends.
@@ -148,6 +172,8 @@ func (c *outbound) receive() ending {
 			return ending{cause: parseError(h, got.bytes), nothingRan: true}
 		case framePong:
 			c.remote.heard()
+			c.reported += stepOf(h).bytes
+			c.noteStep(stepOf(h))
 		default:
 			return c.broken(fmt.Errorf("a server may not send a frame of type %d", h.typ), first)
 		}
@@ -170,7 +196,11 @@ func (c *outbound) settle(call uint32, got body, err error) {
 	delete(c.waiting, call)
 	c.load.Store(int32(len(c.waiting)))
 	c.mu.Unlock()
-	if p != nil {
+	if p == nil {
+		c.noteAnswer(c.reported)
+	} else {
+		c.noteAnswer(p.size)
+		c.carried.Add(int64(p.size + len(got.bytes)))
 		p.body, p.err = got, err
 		close(p.done)
 	}
@@ -191,7 +221,7 @@ func (c *outbound) call(ctx context.Context, f *frame, borrows bool) (body, erro
 	for c.lastCall++; c.waiting[c.lastCall] != nil; {
 		c.lastCall++
 	}
-	call, p := c.lastCall, &pending{frame: f, round: c.round, done: make(chan struct{}), borrows: borrows}
+	call, p := c.lastCall, &pending{frame: f, round: c.round, size: f.size(), done: make(chan struct{}), borrows: borrows}
 	c.waiting[call] = p
 	c.load.Store(int32(len(c.waiting)))
 	f.setCall(call)
@@ -219,8 +249,12 @@ func (c *outbound) abandon(call uint32, p *pending, cause error) (body, error) {
 		c.mu.Unlock()
 		return body{}, gaveUp(vault.Unavailable, c.remote.address, cause)
 	}
-	c.watch.pongOwed = true
-	c.push(newFrame(header{typ: frameCancel, call: call}, ""), false)
+	if errors.Is(cause, ErrTooLarge) && c.lane != 0 { // only closing stops a message that is on its way
+		c.failLocked(ending{cause: c.unreachable(ErrTooLarge)})
+	} else {
+		c.watch.pongOwed = true
+		c.push(newFrame(header{typ: frameCancel, call: call}, ""), false)
+	}
 	return body{}, gaveUp(vault.Unknown, c.remote.address, cause)
 }
 
@@ -325,6 +359,9 @@ func (end ending) tell(waiting map[uint32]*pending, round uint64) {
 			unknown := vault.Rekind(vault.Unknown, end.cause)
 			if Mute(end.cause) {
 				unknown = muteError{unknown}
+			}
+			if Broken(end.cause) {
+				unknown = linkError{unknown}
 			}
 			p.err = unanswered{unknown}
 		}

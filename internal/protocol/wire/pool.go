@@ -47,6 +47,7 @@ type Pool struct {
 	// bulkReplies holds the methods that have had a large reply.
 	bulkReplies atomic.Pointer[[]string]
 	leeway      leeway
+	path        path
 	rushUntil   atomic.Int64 // by its own clock
 	lastSlow    atomic.Pointer[Remote]
 
@@ -129,8 +130,9 @@ func (p *Pool) bulkMethods() []string {
 	return nil
 }
 
-// noteBulk may lose a race, and is then called again.
-func (p *Pool) noteBulk(method string) {
+// ExpectBulk keeps a method's calls off the connections for small ones, as its first large reply would.
+// It may lose a race, and is then called again.
+func (p *Pool) ExpectBulk(method string) {
 	if known := p.bulkMethods(); !slices.Contains(known, method) {
 		p.bulkReplies.Store(new(append(slices.Clip(known), method)))
 	}

@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http/httpproxy"
@@ -67,6 +68,9 @@ func (p *Proxied) Dial(ctx context.Context, address string) (net.Conn, error) {
 		return nil, errBadProxy
 	}
 	at := net.JoinHostPort(proxy.Hostname(), cmp.Or(proxy.Port(), proxyPorts[proxy.Scheme]))
+	if via, asked := ctx.Value(viaKey{}).(*atomic.Pointer[string]); asked {
+		via.Store(&at)
+	}
 	conn, err := p.Network.Dial(ctx, at)
 	if err != nil {
 		return nil, fmt.Errorf("the proxy %s of HTTPS_PROXY cannot be reached: %s", at, err.Error())
@@ -81,6 +85,21 @@ func (p *Proxied) Dial(ctx context.Context, address string) (net.Conn, error) {
 		return nil, fmt.Errorf("the proxy %s of HTTPS_PROXY made no connection: %s", at, err.Error())
 	}
 	return tunnel{opened}, nil
+}
+
+// viaKey is that of a dial's context under which Proxied notes the proxy's address, for the errors that come later.
+type viaKey struct{}
+
+// blameProxy adds to the account of a silence the proxy that may be its cause, if there is one. The caller holds mu.
+func (c *outbound) blameProxy(silence string) error {
+	switch via := c.via.Load(); {
+	case via == nil:
+		return errors.New(silence)
+	case c.socket.Conn == nil:
+		return fmt.Errorf("the proxy %s of HTTPS_PROXY does not answer, or cannot reach it", *via)
+	default:
+		return fmt.Errorf("%s, through the proxy %s of HTTPS_PROXY", silence, *via)
+	}
 }
 
 // tunnel hides the type of the connection to the proxy, whose round trip is not the node's.

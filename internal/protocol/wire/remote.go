@@ -19,6 +19,8 @@ const (
 	lanes = 4
 	// A bulk lane is dialled only once the open ones have more calls than this.
 	dialLoad = 3
+	// After a further lane's dial has failed, none is dialled for sharingTime.
+	sharingTime = 30 * time.Second
 	// A remote that is down is dialled again after pauses that grow between these,
 	firstProbePause   = 25 * time.Millisecond
 	longestProbePause = time.Second
@@ -53,13 +55,14 @@ type Remote struct {
 	slowUntil atomic.Int64 // by its own word, and the pool's clock
 	apart     atomic.Uint64
 
-	mu         sync.Mutex
-	lanes      [lanes]*outbound
-	cause      error         // why it is down
-	silence    time.Duration // for which it was waited for then
-	wanted     time.Duration
-	probe      *time.Timer
-	probePause time.Duration
+	mu           sync.Mutex
+	lanes        [lanes]*outbound
+	cause        error         // why it is down
+	silence      time.Duration // for which it was waited for then
+	wanted       time.Duration
+	probe        *time.Timer
+	probePause   time.Duration
+	sharingUntil time.Duration // by the pool's clock
 }
 
 // AnswersApart counts the answers that the node has given to this client while it was out of touch with the other site.
@@ -77,7 +80,7 @@ func (r *Remote) Call(ctx context.Context, method Spec, request, reply Message) 
 	}
 	pace.Advance(ctx)
 	if len(got.bytes) >= bulkBytes {
-		r.pool.noteBulk(method.Name)
+		r.pool.ExpectBulk(method.Name)
 	}
 	if err := got.decode(reply); err != nil {
 		reply.Reset()
@@ -120,7 +123,8 @@ func (r *Remote) connection(size int, bulkReply bool) (*outbound, error) {
 	}
 	lane := 0
 	crowding := size >= bulkBytes/8 && r.lanes[0] != nil && r.lanes[0].queuedBytes() >= bulkBytes
-	if size >= bulkBytes || bulkReply || crowding {
+	slow := size >= leastTimedBytes && r.slack() > DefaultPatience
+	if size >= bulkBytes || bulkReply || crowding || slow {
 		lane = 1
 		for next := 2; next < lanes; next++ {
 			if r.loadOf(next) < r.loadOf(lane) {
@@ -128,7 +132,34 @@ func (r *Remote) connection(size int, bulkReply bool) (*outbound, error) {
 			}
 		}
 	}
+	if r.pool.now() < r.sharingUntil && !r.lanes[lane].isOpen() {
+		if open := r.leastLoadedOpen(); open != nil {
+			return open, nil
+		}
+	}
 	return r.open(lane), nil
+}
+
+// leastLoadedOpen returns nil if no lane is open, and the first lane only if no other is. The caller holds mu.
+func (r *Remote) leastLoadedOpen() (best *outbound) {
+	for _, c := range r.lanes {
+		if c.isOpen() && (best == nil || best.lane == 0 || c.load.Load() < best.load.Load()) {
+			best = c
+		}
+	}
+	return best
+}
+
+// makesDoWithout follows a dial that failed, as it does at a proxy that allows only a few tunnels. If another lane is
+// open, it reports true, and calls share the open ones for a while.
+func (r *Remote) makesDoWithout() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.leastLoadedOpen() == nil {
+		return false
+	}
+	r.sharingUntil = r.pool.now() + sharingTime
+	return true
 }
 
 func (r *Remote) loadOf(lane int) int32 {
@@ -301,7 +332,7 @@ func (r *Remote) patience() time.Duration { return r.pool.config.Patience + r.ex
 
 func (r *Remote) extraPatience() time.Duration {
 	now := r.pool.now()
-	return max(r.leeway.at(now), r.pool.leeway.at(now))
+	return max(r.leeway.at(now), r.pool.leeway.at(now), r.slack()-r.pool.config.Patience)
 }
 
 // leeway is patience earned by slowness, which lapses. Times are by the pool's clock.

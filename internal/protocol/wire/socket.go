@@ -1,8 +1,11 @@
 package wire
 
 import (
+	"cmp"
+	"errors"
 	"io"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,8 +25,9 @@ const (
 // It borrows buffers only while a burst lasts, so an idle connection holds none.
 type socket struct {
 	net.Conn
-	onRead   func()         // runs in the reader whenever bytes arrive
-	sent     *atomic.Uint64 // may be nil
+	onRead   func(bytes int) // runs in the reader whenever bytes arrive
+	stall    time.Duration   // replaces stallTimeout
+	sent     *atomic.Uint64  // may be nil
 	flushing stopwatch
 
 	// TLS also writes from the reader (alerts, key updates). Those bytes leave with the next flush.
@@ -75,16 +79,21 @@ func (s *socket) flush() error {
 		return nil
 	}
 	defer gathered.Release()
-	if err := s.SetWriteDeadline(time.Now().Add(stallTimeout)); err != nil {
-		return err
-	}
 	s.flushing.start()
-	n, err := s.Conn.Write(gathered.Bytes)
-	s.flushing.stop()
-	if s.sent != nil {
-		s.sent.Add(uint64(n))
+	defer s.flushing.stop()
+	for rest := gathered.Bytes; ; {
+		if err := s.SetWriteDeadline(time.Now().Add(cmp.Or(s.stall, stallTimeout))); err != nil {
+			return err
+		}
+		n, err := s.Conn.Write(rest)
+		if s.sent != nil {
+			s.sent.Add(uint64(n))
+		}
+		if n == 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
+			return err
+		}
+		rest = rest[n:] // the peer is only slow
 	}
-	return err
 }
 
 func (s *socket) Read(p []byte) (int, error) {
@@ -120,7 +129,7 @@ func (s *socket) read(p []byte) (int, error) {
 	n, err := s.Conn.Read(p)
 	if n > 0 {
 		s.expected = max(s.expected-n, 0)
-		s.onRead()
+		s.onRead(n)
 	}
 	return n, err
 }

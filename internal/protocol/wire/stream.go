@@ -23,11 +23,12 @@ const lastWordTime = 100 * time.Millisecond
 // stream reads and writes frames. One goroutine reads. Any may send: the first
 // to find no writer becomes it, and takes along what the others queue meanwhile.
 type stream struct {
-	socket socket
-	tls    *tls.Conn
-	head   [headerBytes]byte
-	broken bool   // the writer's
-	levels Levels // nil unless both ends are nodes
+	socket  socket
+	tls     *tls.Conn
+	head    [headerBytes]byte
+	arrival arrival // the reader's
+	broken  bool    // the writer's
+	levels  Levels  // nil unless both ends are nodes
 
 	mu      sync.Mutex // the connection that embeds the stream shares it
 	queue   []*frame
@@ -47,6 +48,7 @@ func (s *stream) handshake() error {
 }
 
 func (s *stream) readHeader() (header, error) {
+	s.arrival = arrival{}
 	if _, err := io.ReadFull(s.tls, s.head[:]); err != nil {
 		return header{}, err
 	}

@@ -38,6 +38,7 @@ type watch struct {
 	silence  time.Duration // of the remote, on all of its connections
 	quiet    time.Duration // of this connection
 	unpinged time.Duration
+	slack    time.Duration // the most that the path has explained during this quiet
 
 	lookup     time.Duration // spent waiting for a name server
 	lateLookup bool          // the connection's channel of that name is closed
@@ -86,6 +87,10 @@ func (c *outbound) tick() {
 	heard := c.heard.Swap(false)
 	w.pongOwed = w.pongOwed && !heard
 	c.count(heard, late)
+	if w.quiet <= tickInterval {
+		w.slack = 0
+	}
+	w.slack = max(w.slack, c.slack())
 	w.hasty = c.established && w.silence > 0 && c.hasty()
 	c.reportSuspicion()
 	switch patience := c.patience(); {
@@ -101,9 +106,10 @@ func (c *outbound) tick() {
 		w.givenUp, w.pongOwed = true, true
 		c.tickAfter(tickInterval)
 		c.failCalls(c.silenceEnding())
-	case w.quiet >= stallTimeout:
-		c.failLocked(ending{cause: c.unreachable(errors.New("the connection has stalled"))})
-	case c.established && (!heard || w.unpinged >= pingAnyway):
+	case w.quiet >= c.longestQuiet():
+		c.noteStall(w.quiet)
+		c.failLocked(ending{cause: c.unreachable(c.blameProxy("the connection has stalled"))})
+	case c.established && (!heard && w.unpinged >= w.slack/pingsPerSlack || w.unpinged >= pingAnyway):
 		w.unpinged = 0
 		c.tickAfter(tickInterval)
 		c.push(newFrame(header{typ: framePing}, ""), false)
@@ -133,12 +139,21 @@ func (c *outbound) awaitLookup() {
 // what others have waited counts too, and so does the verdict of another lane.
 func (c *outbound) patience() time.Duration {
 	if c.lane != 0 && health(c.remote.state.Load()) == silent {
-		return tickInterval
+		return max(c.watch.slack, tickInterval)
 	}
 	if c.watch.hasty {
 		return max(SuspectAfter-c.watch.reported, tickInterval)
 	}
-	return max(c.remote.patience()-c.watch.reported, tickInterval)
+	return max(c.remote.patience()-c.watch.reported, c.watch.slack, tickInterval)
+}
+
+// longestQuiet is how long this connection may be silent while others to its remote are not.
+// A client's may pass a proxy or a firewall that has dropped it alone.
+func (c *outbound) longestQuiet() time.Duration {
+	if c.established && c.remote.pool.isClient() {
+		return max(c.remote.patience()+lastChance, c.watch.slack)
+	}
+	return max(stallTimeout, c.watch.slack)
 }
 
 // lastChance is longer for a handshake that keeps its place. See Pool.Queue.
@@ -174,7 +189,7 @@ func (c *outbound) takeReport(silence time.Duration) {
 }
 
 func (c *outbound) silenceEnding() ending {
-	cause := c.unreachable(errors.New("it does not answer"))
+	cause := c.unreachable(c.blameProxy("it does not answer"))
 	if c.socket.Conn != nil {
 		cause = muteError{cause}
 	}
@@ -199,6 +214,7 @@ func (c *outbound) count(heard bool, late time.Duration) {
 	}
 	w.unpinged += tickInterval
 	if w.quiet += weight; heard {
+		c.noteStall(w.quiet)
 		w.quiet = 0
 	}
 	if reads := c.remote.reads.Load(); reads != w.reads {
