@@ -139,7 +139,7 @@ func (c *Client) checkOwner(ctx context.Context, name, dir string, owner []byte)
 
 // chunksOf reads a backup that is held, and so needs no lease.
 func (c *Client) chunksOf(id BackupID) *fetch.Reader {
-	return &fetch.Reader{Route: c.routeTo(id).With(snapshot.Reading), ID: id, Codec: c.codec, Cache: c.cache}
+	return &fetch.Reader{Route: c.routeTo(id).With(remote.Reading), ID: id, Codec: c.codec, Cache: c.cache}
 }
 
 func (w *writing) run(ctx context.Context) error {

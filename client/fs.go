@@ -29,6 +29,7 @@ type (
 func (c *Client) OpenFS(ctx context.Context, id BackupID, options ReadOptions) *BackupFS {
 	var wasParked atomic.Bool
 	options.Paths = nil // or only the cases' files under those would be left out
+	options.prompt = true
 	return browse.New(ctx, c.browsed, func(ctx context.Context) (*snapshot.Snapshot, error) {
 		options := options
 		options.wasParked = wasParked.Load()

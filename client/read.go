@@ -65,6 +65,7 @@ type ReadOptions struct {
 	Opened func(*Listing)
 
 	wasParked   bool   // see snapshot.Config
+	prompt      bool   // likewise
 	overwritten string // see snapshot.Snapshot.Omit
 	deletes     bool   // what the backup lacks is deleted there
 }
@@ -191,7 +192,7 @@ func (c *Client) withSelection(ctx context.Context, id BackupID, options ReadOpt
 func (c *Client) openBackup(ctx context.Context, id BackupID, options ReadOptions) (*snapshot.Snapshot, error) {
 	s, err := snapshot.Open(ctx, snapshot.Config{
 		Cluster: c.cluster, Codec: c.codec, Cache: c.cache, Critical: options.Critical, BytesPerSecond: options.BytesPerSecond,
-		WasParked: options.wasParked,
+		WasParked: options.wasParked, Prompt: options.prompt,
 	}, id)
 	if err != nil {
 		return nil, err

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -12,6 +13,17 @@ import (
 
 // ticketTrust is how long a ticket is used for, well within its life.
 const ticketTrust = time.Minute
+
+// errSaveTooLarge has a backup go on with an upload, whose Puts can be divided, once its Save is known to have failed.
+var errSaveTooLarge = vault.Errorf(vault.Stale, "the backup is too large to cross its link in one piece")
+
+// divisibleBytes returns how much of a Commit or a Save an upload would send in Puts instead.
+func divisibleBytes(request any) int {
+	if save, isSave := request.(*api.SaveRequest); isSave {
+		return len(save.Chunks.GetSealed()) + api.TotalBytes(save.Nodes)
+	}
+	return 0
+}
 
 // conclude sends a Commit or a Save, with a ticket in its field for that (R18).
 // After an error that is not vault.Unknown, no backup was made or changed, and none will be.
@@ -33,10 +45,15 @@ func conclude[Request any](
 			}
 			*ticket, trustedUntil = fresh, asked.Add(ticketTrust)
 		}
-		if reply, err = method.Call(ctx, node, request); vault.KindOf(err) == vault.Unavailable {
+		sending, done := u.route.UntilOversize(ctx, divisibleBytes(request))
+		defer done()
+		if reply, err = method.Call(sending, node, request); vault.KindOf(err) == vault.Unavailable {
 			trustedUntil = time.Time{} // the cell may have restarted
 		}
 		unknown = unknown || vault.KindOf(err) == vault.Unknown || err != nil && ctx.Err() != nil
+		if vault.Transient(err) && errors.Is(context.Cause(sending), wire.ErrTooLarge) {
+			return errSaveTooLarge
+		}
 		return err
 	})
 	// The end of the upload shows that it made no backup, but not that it left an earlier one's keep and lock alone.
@@ -48,7 +65,7 @@ func conclude[Request any](
 		u.abort(ctx)
 	case u.ended(ctx):
 		// An earlier try may be on its way still. With the upload ended, asking about it settles the matter.
-		made, again := call(ctx, u, u.route, api.Commit, &api.CommitRequest{Upload: u.id[:]})
+		made, again := call(ctx, u, u.route.With(u.route.Retry.OverSlowLinks()), api.Commit, &api.CommitRequest{Upload: u.id[:]})
 		if again == nil {
 			return made, nil
 		}
@@ -79,6 +96,6 @@ func (u *upload) abort(ctx context.Context) {
 
 // ended ends the upload, and reports whether it has. An abort is refused as Failed if a commit ended it first.
 func (u *upload) ended(ctx context.Context) bool {
-	_, err := api.Abort.Call(ctx, u.route.With(remote.Brief), &api.AbortRequest{Upload: u.id[:], Unanswered: u.unopened})
+	_, err := api.Abort.Call(ctx, u.route.With(remote.Brief.OverSlowLinks()), &api.AbortRequest{Upload: u.id[:], Unanswered: u.unopened})
 	return err == nil || vault.KindOf(err) == vault.Failed
 }

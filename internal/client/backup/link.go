@@ -14,7 +14,11 @@ const (
 
 // waitsOutCuts reports whether a call that began at some time should wait for a site that its cell cannot reach.
 // A backup that has only just begun fails at once instead, and so does one that sees the site to be stopped.
+// So does the commit of one that may be parked, whose caller has asked not to wait for the other site.
 func (u *upload) waitsOutCuts(ctx context.Context, callBegan time.Time) bool {
+	u.mu.Lock()
+	prompt := u.mayPark && u.committing
+	u.mu.Unlock()
 	underWay := u.gate != nil && (u.stored.Load() || callBegan.Sub(u.began) >= underWayAfter)
-	return underWay && !u.route.Refuses(ctx, u.id.Home().Other())
+	return underWay && !prompt && !u.route.Refuses(ctx, u.id.Home().Other())
 }

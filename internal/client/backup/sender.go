@@ -231,7 +231,7 @@ func (s *sender) store(request *api.PutRequest, wants []want) ([]vault.Ref, erro
 		return nil, err
 	}
 	if len(refs) != len(wants) && len(refs) != len(wants)+len(request.Drafts) || slices.Contains(refs, vault.Ref{}) {
-		return nil, vault.Errorf(vault.Failed, "a node did not say where it stored all of %d chunks", len(wants))
+		return nil, errUnplaced(len(wants))
 	}
 	fresh := 0
 	for _, w := range wants {
@@ -240,26 +240,6 @@ func (s *sender) store(request *api.PutRequest, wants []want) ([]vault.Ref, erro
 	u.stored.Store(true)
 	s.count(fresh, len(request.Sealed))
 	return refs, nil
-}
-
-// send makes a Put. Those of a large backup go straight to the site's cells, in turn.
-func (s *sender) send(u *upload, request *api.PutRequest) ([]vault.Ref, error) {
-	if s.askedBytes.Load() <= asideAfterBytes || len(request.Sealed) < directBytes {
-		return u.obtain(s.lane(), func(_ remote.Route, gateway wire.Caller) (granting, error) {
-			return api.Put.Call(u.ctx, gateway, request)
-		})
-	}
-	turn := s.nextTurn(&s.directPuts)
-	lane, number := turn%putLanes, turn
-	if len(s.run.Cluster.Map().Cells) > putLanes {
-		number = turn/putsPerWindow*putLanes + lane
-	}
-	return u.obtain(s.firstLane()+lane, func(route remote.Route, gateway wire.Caller) (granting, error) {
-		cell := route.PackCell(number)
-		number++ // for a further try
-		request.Cell = new(uint32(cell))
-		return api.Put.Call(u.ctx, route.Lane(lane).Direct(u.id.Home(), cell, gateway), request)
-	})
 }
 
 // pace waits for the turn of this many bytes. Senders go one by one, so that

@@ -25,6 +25,8 @@ const (
 	earnPiecesBytes = 12 << 20
 	// The chunks that are read by pieces together, at least and at most.
 	leastByPieces, mostByPieces = 1 << 20, 24 << 20
+	// Those are shared among leastDataShards connections, or more.
+	leastDataShards = 4
 	// Below this mean size, a chunk's bytes cost less than its records at every holder.
 	leastMeanChunk = 4 << 10
 
@@ -44,7 +46,7 @@ func (r *Reader) firstByPieces(wants []Want) (call span) {
 		call = span{call.count + 1, call.bytes + uint64(want.Size)}
 	}
 	large := call.bytes >= max(leastByPieces, uint64(call.count)*leastMeanChunk)
-	if !large || r.Throttle != nil || r.demand.of(cell)+call.bytes < earnPiecesBytes {
+	if !large || r.Throttle != nil || r.Route.IsSlow() || r.demand.of(cell)+call.bytes < earnPiecesBytes {
 		return span{}
 	}
 	return call
@@ -121,16 +123,22 @@ func (r *Reader) gather(ctx context.Context, into *Batch, size uint64) error {
 	if err != nil {
 		return err
 	}
+	r.Route.ExpectBulk(api.Read.Spec)
+	calling, done := r.Route.UntilOversize(ctx, int(size)/leastDataShards)
+	defer done()
 	var late <-chan time.Time
 	began := time.Now()
-	g.ask(ctx)
+	g.ask(calling)
 	for len(g.calls) > 0 {
 		select {
 		case call := <-g.answers:
 			into.loans = append(into.loans, call.loan)
 			g.take(call)
-			g.ask(ctx)
-			late = time.After(lagAllowance + max(time.Since(began), usualAnswers*time.Duration(r.usualAnswer.Load())))
+			if calling.Err() == nil {
+				g.ask(calling)
+			}
+			usual := time.Duration(r.usualAnswer.Load())
+			late = time.After(lagAllowance + max(time.Since(began), usualAnswers*usual, r.Route.Slack()))
 		case <-late:
 			g.giveUpOnLastCalls()
 		}

@@ -20,7 +20,8 @@ type file struct {
 
 func (b *Bucket) open(ctx context.Context, o *api.StoredObject) (*file, error) {
 	c := b.session.config
-	s, err := snapshot.Open(ctx, snapshot.Config{Cluster: c.Cluster, Codec: c.Codec, Cache: c.Cache, Serving: true}, vault.BackupID(o.Backup.Id))
+	config := snapshot.Config{Cluster: c.Cluster, Codec: c.Codec, Cache: c.Cache, Serving: true, Prompt: true}
+	s, err := snapshot.Open(ctx, config, vault.BackupID(o.Backup.Id))
 	if err != nil {
 		return nil, err
 	}

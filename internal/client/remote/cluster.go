@@ -39,6 +39,8 @@ type Cluster struct {
 	askedOfTwin sync.Map // by cellAt: when the last hearOfTwin that has ended began
 	near        nearness
 	reach       reachability
+	advancing   sync.Map // by cell: when one of its nodes last said that it is getting on
+	transfers   transfers
 	mu          sync.Mutex // guards changes of current
 }
 

@@ -15,6 +15,8 @@ import (
 const (
 	// hedgeAfter is how long a silent node is waited for before others are dialled too.
 	hedgeAfter = 400 * time.Millisecond
+	// On a slow path it is longer, so that slackHedges of them fill the silence which the path explains.
+	slackHedges = 4
 	// A hedge that comes lateHedge late is left out: this process is short of CPU, and the answer may be here unread.
 	lateHedge = 100 * time.Millisecond
 	// A node that has answered within trustFor is called without a race.
@@ -54,7 +56,7 @@ func (c *Cluster) connect(ctx context.Context, nodes []*site.Node, queuing bool)
 			go func(i int, node *site.Node) { outcomes <- outcome{i, open(ctx, node.Address, node.NodeID())} }(dialled, nodes[dialled])
 		}
 	}
-	hedge := time.NewTicker(hedgeAfter)
+	hedge := time.NewTicker(max(hedgeAfter, c.pool.Slack()/slackHedges))
 	defer hedge.Stop()
 	var failure error
 	dial(1)
@@ -134,7 +136,7 @@ func weight(err error) int {
 		return 4
 	case wire.Mute(err):
 		return 3
-	case vault.KindOf(err) == vault.Busy:
+	case vault.KindOf(err) == vault.Busy || wire.Stranger(err):
 		return 2
 	}
 	return 1

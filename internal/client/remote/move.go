@@ -207,7 +207,8 @@ func (m mover) isWorthMoving(to *api.Promise, waited time.Duration) bool {
 }
 
 func (m mover) ask(ctx context.Context, node *site.Node, began time.Time) (*api.Promises, error) {
-	ctx, cancel := context.WithTimeout(ctx, max(leastAnswerWait, m.connecting, time.Since(began)/4))
+	wait := max(leastAnswerWait, m.connecting, time.Since(began)/4, m.route.cluster.pool.Slack())
+	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
 	return api.AskPromise.Call(ctx, m.at(node), &api.PromiseRequest{Waited: int64(time.Since(began) + proofLead)})
 }

@@ -22,18 +22,13 @@ import (
 )
 
 const (
-	// patience is how long work that has begun waits for the cluster.
-	patience = 15 * time.Second
-	// latePatience applies while leases are granted, but too late to use: the cluster is only busy.
+	// latePatience applies, if the policy has no more, while leases are granted, but too late to use: the cluster is only busy.
 	latePatience = time.Minute
 	// releaseTimeout is short, since a lease that is not given back only runs out.
 	releaseTimeout   = 250 * time.Millisecond
 	renewalsPerLease = 3
 	shortestRenewal  = 10 * time.Millisecond
 )
-
-// Reading is how long the reading of an open backup waits for the cluster.
-var Reading = remote.RetryPolicy{Patience: patience, NoEffect: true, WhileElecting: remote.MostPatience, WhileOffline: remote.MostPatience}
 
 // Config is what reading a backup needs.
 type Config struct {
@@ -43,6 +38,8 @@ type Config struct {
 
 	// Serving says that an S3 endpoint reads an object, which it has just found at its nearer site.
 	Serving bool
+	// Prompt says that another program waits for each read, so that an outage should fail it within seconds.
+	Prompt bool
 	// WasParked says that the backup was parked when it was last opened.
 	WasParked bool
 
@@ -95,10 +92,9 @@ func Open(ctx context.Context, config Config, id vault.BackupID) (*Snapshot, err
 	s.parked = config.WasParked
 	var reply *api.OpenReply
 	var opened vault.Site
-	opening := remote.RetryPolicy{Patience: remote.Patience, OnceReached: patience, WhileElecting: remote.OverloadPatience, NoEffect: true}
-	reading := Reading
-	if config.Serving { // whoever is served is waiting, and can ask again
-		opening.WhileElecting, reading.WhileElecting, reading.WhileOffline = 0, 0, 0
+	opening, reading := remote.Opening, remote.Reading
+	if config.Prompt {
+		opening, reading = opening.Prompt(), reading.Prompt()
 	}
 	err := route.With(opening).Do(ctx, func(site vault.Site, node wire.Caller) (err error) {
 		opened = site
@@ -199,13 +195,19 @@ func (s *Snapshot) Confirm() error {
 	}
 	began := time.Now()
 	err := s.renew()
-	for errors.Is(err, errLate) && s.ctx.Err() == nil && time.Since(began) < latePatience {
+	for errors.Is(err, errLate) && s.ctx.Err() == nil && s.bearsLateness(began) {
 		err = s.renew()
 	}
 	if err != nil {
 		s.stop(vault.Errorf(vault.KindOf(err), "renew the lease on backup %s: %w", s.chunks.ID, err))
 	}
 	return context.Cause(s.ctx)
+}
+
+// bearsLateness reports whether to ask again for a lease that has come too late since some time.
+func (s *Snapshot) bearsLateness(began time.Time) bool {
+	route := s.chunks.Route
+	return time.Since(began) < max(latePatience, route.Retry.WhileAdvancing) || route.Retry.WhileSlow && route.IsSlow()
 }
 
 var errLate = vault.Errorf(vault.Unavailable, "it ran out before the answer came")

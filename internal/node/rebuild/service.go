@@ -118,6 +118,7 @@ type Service struct {
 	wasBehind  atomic.Bool            // as leader, it found the twin ahead, or cell 0 behind
 	spare      atomic.Bool            // as leader, it found that no backup needs what the cell has yet to copy
 	progress   atomic.Pointer[string] // what the leader is doing or waiting for
+	comparing  atomic.Bool            // as leader, it has its twin's outline, and no step towards opening has failed since
 	closedFor  atomic.Pointer[string] // how the leader's last try found the cell behind the marks
 	unadopted  atomic.Pointer[string] // what the leader has found that a comparison did not take up
 	heardUpTo  atomic.Uint64          // the index in the twin's log up to which its nodes' word has been adopted
@@ -166,6 +167,9 @@ func New(config Config) *Service {
 func (s *Service) Use(keys Keys, packs Packs, shards Shards) {
 	s.keys, s.packs, s.shards = keys, packs, shards
 }
+
+// Advancing reports whether this node leads a closed cell that is on its way to opening, which is worth waiting for.
+func (s *Service) Advancing() bool { return s.comparing.Load() && s.closedFor.Load() == nil }
 
 // Stage returns how far this node may trust its cell's state.
 func (s *Service) Stage() Stage { return Stage(s.stage.Load()) }

@@ -3,7 +3,6 @@ package limits_test
 import (
 	"context"
 	"fmt"
-	"io"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,7 +12,6 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/protocol/wire"
-	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -55,35 +53,5 @@ func (w crowd) backUp(c *nodetest.Cluster, size int) error {
 		options := client.BackupOptions{Source: fmt.Sprint("pc", i)}
 		_, err := machine.Backup(ctx, nodetest.Noise(uint64(i), size), options)
 		return err
-	})
-}
-
-// officeLine carries 2 Mbit/s. Its buffer has a kilobyte or less for each machine of a crowd.
-func officeLine() *link {
-	return &link{bytesPerSecond: 250_000, buffer: 50 * time.Millisecond, mostSegments: 64}
-}
-
-func TestKnownBug_LI2_ACrowdBehindAFullUplinkSendsItsDataAgainAndAgain(t *testing.T) {
-	const machines, size = 24, 2 << 20
-	withCluster(t, func(t *testing.T, c *nodetest.Cluster) {
-		up := officeLine()
-		err := crowd{linked{Network: &c.Network, up: up}, machines, up.timeFor(machines*size) * 3 / 2}.backUp(c, size)
-		knowntest.Expect(t, err == nil, fmt.Sprintf(
-			"backups end within 1.5 times what the link needs; it carried %d MiB for %d: %v",
-			up.carriedBytes()>>20, machines*size>>20, err))
-	})
-}
-
-func TestKnownBug_LI3_RestoresThroughAFullLinkFail(t *testing.T) {
-	const machines, size = 12, 4 << 20
-	withCluster(t, func(t *testing.T, c *nodetest.Cluster) {
-		saved, err := c.Client("east").Backup(t.Context(), nodetest.Noise(1, size), client.BackupOptions{Source: "pc"})
-		require.NoError(t, err)
-		down := officeLine()
-		office := crowd{linked{Network: &c.Network, down: down}, machines, 2 * down.timeFor(machines*size)}
-		err = office.run(c, func(ctx context.Context, machine *client.Client, _ int) error {
-			return machine.WriteFile(ctx, io.Discard, saved.ID, "data", client.ReadOptions{})
-		})
-		knowntest.Expect(t, err == nil, fmt.Sprint("a full link only slows restores: ", err))
 	})
 }

@@ -6,18 +6,20 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
-func TestKnownBug_LI4_ABackupThatMayParkWaitsAtACutInItsCommit(t *testing.T) {
+func TestLI4_ABackupThatMayParkDoesNotWaitOutACutInItsCommit(t *testing.T) {
 	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
 		c.CutAtTheDecision(false)
 		ctx, cancel := context.WithTimeout(t.Context(), 80*time.Second)
 		defer cancel()
 		_, _ = c.Client("east").Backup(ctx, nodetest.Noise(1, 600<<10), client.BackupOptions{Source: "db", Park: true})
-		knowntest.Expect(t, ctx.Err() == nil, "a backup that may park is parked or ends within 80 s of a cut")
+		require.NoError(t, ctx.Err(), "a backup that may park is parked or ends within 80 s of a cut")
 	})
 }
 
@@ -40,7 +42,7 @@ func TestKnownBug_LI6_UnchangedDataIsStoredAgainWhileThreeOfTwelveNodesAreDown(t
 }
 
 // The comparison of a few backups is quick, so its digests are held for as long as that of 1.3 million took.
-func TestKnownBug_LI8_TheReturnOfTheSecondSiteStopsRestores(t *testing.T) {
+func TestLI8_RestoresWaitWhileTheSecondSiteReturns(t *testing.T) {
 	const comparison = 73 * time.Second
 	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
 		id := c.Save("east", "server")
@@ -62,6 +64,6 @@ func TestKnownBug_LI8_TheReturnOfTheSecondSiteStopsRestores(t *testing.T) {
 			time.Sleep(time.Second)
 			err = c.ReadAt("", id)
 		}
-		knowntest.Expect(t, err == nil, fmt.Sprint("restores go on, or wait, while the other site returns: ", err))
+		require.NoError(t, err)
 	})
 }

@@ -12,15 +12,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/client"
-	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
 // A mount and a block device both read through OpenFS.
-func TestKnownBug_LI4_AMountsReadWaitsMinutesWhenTheNetworkIsLost(t *testing.T) {
+func TestLI4_AMountsReadFailsSoonWhenTheNetworkIsLost(t *testing.T) {
 	withCells(t, func(r rig) {
 		id := r.Save(nodetest.Noise(1, 1<<20), backupOptions)
 		l := r.laptop(barriers["dropped"])
@@ -33,14 +33,15 @@ func TestKnownBug_LI4_AMountsReadWaitsMinutesWhenTheNetworkIsLost(t *testing.T) 
 			_, err := fs.Stat(mounted, "data")
 			require.NoError(o.T, err)
 			l.moveTo()
-			_, _ = fs.ReadFile(mounted, "data")
-			knowntest.Expect(o.T, ctx.Err() == nil, "a mount's read fails within 90 s if no site answers")
+			_, err = fs.ReadFile(mounted, "data")
+			require.ErrorIs(o.T, err, client.Unavailable)
+			require.NoError(o.T, ctx.Err(), "a mount's read fails within 90 s if no site answers")
 		})
 	})
 }
 
 // The cell that gets a small backup's tree follows from its source's name, so there are several sources.
-func TestKnownBug_LI4_ABackupWaitsMinutesForItsParentInAnotherCellThatIsDown(t *testing.T) {
+func TestLI4_ABackupDoesWithoutItsParentInAnotherCellThatIsDown(t *testing.T) {
 	withCells(t, func(r rig) {
 		machine := r.Cluster.ClientWith(client.Options{Site: east, Cache: new(nodetest.MapCache), Network: r.network})
 		backUp := func(ctx context.Context, source, files int) error {
@@ -59,10 +60,9 @@ func TestKnownBug_LI4_ABackupWaitsMinutesForItsParentInAnotherCellThatIsDown(t *
 		defer cancel()
 		var all sync.WaitGroup
 		for source := range sources {
-			all.Go(func() { _ = backUp(ctx, source, files+1) })
+			all.Go(func() { assert.NoError(r.T, backUp(ctx, source, files+1)) })
 		}
 		all.Wait()
-		knowntest.Expect(r.T, ctx.Err() == nil, "a backup whose own cell is well ends within 90 s")
 	})
 }
 
@@ -85,7 +85,7 @@ func (p *portal) Dial(ctx context.Context, address string) (net.Conn, error) {
 	return near, nil
 }
 
-func TestKnownBug_LI5_ARunningBackupGivesUpAtACaptivePortal(t *testing.T) {
+func TestLI5_ARunningBackupWaitsAtACaptivePortal(t *testing.T) {
 	withCells(t, func(r rig) {
 		hotel := &portal{laptop: r.laptop(barriers["dropped"])}
 		hotel.moveTo(r.Cluster.Machines...)
@@ -99,6 +99,6 @@ func TestKnownBug_LI5_ARunningBackupGivesUpAtACaptivePortal(t *testing.T) {
 		}
 		data := &pausing{bytes.NewBuffer(nodetest.NoiseBytes(1, 3*backupBytes)), backupBytes, arrive}
 		_, err := r.Cluster.ClientOn("", hotel).Backup(r.Ctx, client.Stream("data", data), backupOptions)
-		knowntest.Expect(r.T, err == nil, fmt.Sprint("a running backup waits two minutes for its network: ", err))
+		require.NoError(r.T, err)
 	})
 }
