@@ -217,6 +217,7 @@ the design moves on, so it may describe code that has gone. The last column says
 | [The figures of 0.6.0](figures-0.6.0.md) | Every run beside 0.5.0's. The night costs the nodes 65% less CPU in a young store of 1,000 nodes and 25% less on 16, and misses its aims. On a noisy host, 16 nodes were slower than before. | |
 | [The figures of 0.3.0](figures-0.3.0.md) | That release's measurements, with their aims, seeds and misses. | By [today's figures](../docs/figures.md) |
 | [Doubt about disks](doubt-about-disks.md) | Nothing is destroyed for what lies on a node that may be on the wrong disk. A stamp tells which those are, and each holder proves a secret's successor before it destroys its shard. | |
+| [Full links at the client](full-links-at-the-client.md) | A silence proves nothing while the bytes that do come crawl. Pieces and connections follow the rate of one connection. | |
 
 ## Bugs
 

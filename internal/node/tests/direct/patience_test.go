@@ -3,19 +3,21 @@ package direct_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"net"
-	"sync"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/lockvault/lockvault/client"
+	"github.com/lockvault/lockvault/internal/tools/knowntest"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -40,29 +42,42 @@ func TestLI4_AMountsReadFailsSoonWhenTheNetworkIsLost(t *testing.T) {
 	})
 }
 
-// The cell that gets a small backup's tree follows from its source's name, so there are several sources.
-func TestLI4_ABackupDoesWithoutItsParentInAnotherCellThatIsDown(t *testing.T) {
-	withCells(t, func(r rig) {
-		machine := r.Cluster.ClientWith(client.Options{Site: east, Cache: new(nodetest.MapCache), Network: r.network})
-		backUp := func(ctx context.Context, source, files int) error {
-			folder := client.FromFS(nodetest.Archive{Files: files, FileBytes: 100 + source})
-			_, err := machine.Backup(ctx, folder, client.BackupOptions{Source: fmt.Sprint("server", source)})
-			return err
-		}
-		const sources, files = 8, 1500
-		for source := range sources {
-			require.NoError(r.T, backUp(r.Ctx, source, files))
-		}
-		r.steered.Halt(r.cell(1))
-		time.Sleep(3 * time.Second)
+// backUpPastADeadCell changes some sources once the nodes that have their parents' trees have stopped, and gives their
+// backups 90 s. The cell that gets a small backup's tree follows from its source's name, so there are several.
+func backUpPastADeadCell(r rig, stopped []*nodetest.Machine) error {
+	machine := r.Cluster.ClientWith(client.Options{Site: east, Cache: new(nodetest.MapCache), Network: r.network})
+	backUp := func(ctx context.Context, source, files int) error {
+		folder := client.FromFS(nodetest.Archive{Files: files, FileBytes: 100 + source})
+		_, err := machine.Backup(ctx, folder, client.BackupOptions{Source: fmt.Sprint("server", source)})
+		return err
+	}
+	const sources, files = 8, 1500
+	for source := range sources {
+		require.NoError(r.T, backUp(r.Ctx, source, files))
+	}
+	r.steered.Halt(stopped)
+	time.Sleep(3 * time.Second)
 
-		ctx, cancel := context.WithTimeout(r.Ctx, 90*time.Second)
-		defer cancel()
-		var all sync.WaitGroup
-		for source := range sources {
-			all.Go(func() { assert.NoError(r.T, backUp(ctx, source, files+1)) })
-		}
-		all.Wait()
+	ctx, cancel := context.WithTimeout(r.Ctx, 90*time.Second)
+	defer cancel()
+	var all errgroup.Group
+	for source := range sources {
+		all.Go(func() error { return backUp(ctx, source, files+1) })
+	}
+	return errors.Join(all.Wait(), ctx.Err())
+}
+
+func TestLI4_ABackupDoesWithoutItsParentInAnotherCellThatIsDown(t *testing.T) {
+	withCells(t, func(r rig) { require.NoError(r.T, backUpPastADeadCell(r, r.cell(1))) })
+}
+
+func TestKnownBug_LI4_ABackupWaitsMinutesForItsParentInACellThatIsDownAtBothSites(t *testing.T) {
+	withCells(t, func(r rig) {
+		twins := slices.DeleteFunc(slices.Clone(r.Cluster.Machines), func(m *nodetest.Machine) bool {
+			return m.Config.Self().Cell != 1
+		})
+		err := backUpPastADeadCell(r, twins)
+		knowntest.Expect(r.T, !errors.Is(err, context.DeadlineExceeded), "a backup whose own cell is well ends in 90 s")
 	})
 }
 
