@@ -33,9 +33,13 @@ These are the tester's scripts on real processes: a drop-tail queue of 50 ms, cu
 
 | Load | 0.8.0, by the tester | Runs of 0.9.0: useful, and seconds |
 | --- | --- | --- |
-FIGURES
+| 60 backups of 3 MiB, 10 Mbit/s | None saved in 270 s, after 321 MiB | 90%, 170; 90%, 175; 91%, 181 |
+| 240 of 3 MiB | Not run | 82%, 740; 84%, 735 |
+| 240 of 1 MiB | Not run | 79%, 261; 80%, 267 |
+| 25 restores of 16 MiB, 20 Mbit/s | Ten exited 5 | 94%, 182; 93%, 184; 93%, 187 |
+| 100 of 4 MiB | Not run | 89%, 188; 92%, 192; 92%, 194 |
 
-No command failed in any of the last column's runs.
+No command failed in any of those runs. The first of each row came before the last of the steps below. The aim was 85%, which the 240 backups miss.
 
 ## Wrong guesses, and what each step gained
 

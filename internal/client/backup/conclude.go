@@ -65,7 +65,8 @@ func conclude[Request any](
 		u.abort(ctx)
 	case u.ended(ctx):
 		// An earlier try may be on its way still. With the upload ended, asking about it settles the matter.
-		made, again := call(ctx, u, u.route.With(u.route.Retry.OverSlowLinks()), api.Commit, &api.CommitRequest{Upload: u.id[:]})
+		route := u.route.With(u.route.Retry.OverSlowLinks())
+		made, again := call(ctx, u, route, api.Commit, &api.CommitRequest{Upload: u.id[:]})
 		if again == nil {
 			return made, nil
 		}
@@ -96,6 +97,7 @@ func (u *upload) abort(ctx context.Context) {
 
 // ended ends the upload, and reports whether it has. An abort is refused as Failed if a commit ended it first.
 func (u *upload) ended(ctx context.Context) bool {
-	_, err := api.Abort.Call(ctx, u.route.With(remote.Brief.OverSlowLinks()), &api.AbortRequest{Upload: u.id[:], Unanswered: u.unopened})
+	route := u.route.With(remote.Brief.OverSlowLinks())
+	_, err := api.Abort.Call(ctx, route, &api.AbortRequest{Upload: u.id[:], Unanswered: u.unopened})
 	return err == nil || vault.KindOf(err) == vault.Failed
 }

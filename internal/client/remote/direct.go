@@ -30,7 +30,10 @@ func (r Route) PackCell(number int) vault.CellID {
 // fails the call, it goes to the gateway, a node of the route's own cell, which passes the bytes on.
 func (r Route) Direct(s vault.Site, cell vault.CellID, gateway wire.Caller) wire.Caller {
 	m := r.cluster.Map()
-	if cell == r.cell || int(cell) >= len(m.Cells) || r.cluster.IsSlow() || r.cluster.health.Has(storingCell{s, cell}, site.Failed) {
+	if cell == r.cell || int(cell) >= len(m.Cells) || r.cluster.health.Has(storingCell{s, cell}, site.Failed) {
+		return gateway
+	}
+	if r.IsSlow() { // a further connection would cost the client more than its few bytes cost the gateway
 		return gateway
 	}
 	// A job's lanes are shared out among the cells, so that it has about as many connections as with one.

@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	// latePatience applies, if the policy has no more, while leases are granted, but too late to use: the cluster is only busy.
+	// latePatience is the least that applies while leases are granted, but too late to use: the cluster is only busy.
 	latePatience = time.Minute
 	// releaseTimeout is short, since a lease that is not given back only runs out.
 	releaseTimeout   = 250 * time.Millisecond

@@ -10,7 +10,7 @@ import (
 )
 
 // restoreServer is the Registrar of the steps of a restore. It marks the failures that an election or a
-// busy cell explains, which are worth waiting out.
+// busy log explains, which are worth waiting out.
 type restoreServer struct{ *Gateway }
 
 func (s restoreServer) Register(route wire.Route) {
@@ -24,7 +24,7 @@ func (s restoreServer) Register(route wire.Route) {
 		}
 		if leader, term := s.Log.Leader(); leader == 0 || leader != leaderBefore || term != termBefore {
 			err = api.Electing(err)
-		} else if isOutOfTime(err) && s.Log.Applied() > appliedBefore && !api.IsAdvancing(err) {
+		} else if waitedForTheLog(err) && s.Log.Applied() > appliedBefore && !api.IsAdvancing(err) {
 			err = api.Advancing(err)
 		}
 		return reply, err
@@ -32,8 +32,6 @@ func (s restoreServer) Register(route wire.Route) {
 	s.Server.Register(route)
 }
 
-// isOutOfTime tells a step that was too slow from one that met a node which is down. It goes by the text, which is all
-// that crosses from another node.
-func isOutOfTime(err error) bool {
-	return strings.Contains(err.Error(), context.DeadlineExceeded.Error())
-}
+// waitedForTheLog tells a step that a busy log held up from one that met nodes which are down. It goes by the text,
+// which is all that crosses from another node.
+func waitedForTheLog(err error) bool { return strings.Contains(err.Error(), " of the cell's log: ") }
