@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	// latePatience is the least that applies while leases are granted, but too late to use: the cluster is only busy.
+	// latePatience applies while leases are granted, but too late to use: the cluster is only busy.
 	latePatience = time.Minute
 	// releaseTimeout is short, since a lease that is not given back only runs out.
 	releaseTimeout   = 250 * time.Millisecond
@@ -207,7 +207,7 @@ func (s *Snapshot) Confirm() error {
 // bearsLateness reports whether to ask again for a lease that has come too late since some time.
 func (s *Snapshot) bearsLateness(began time.Time) bool {
 	route := s.chunks.Route
-	return time.Since(began) < max(latePatience, route.Retry.WhileAdvancing) || route.Retry.WhileSlow && route.IsSlow()
+	return time.Since(began) < latePatience || route.Retry.WhileSlow && route.IsSlow()
 }
 
 var errLate = vault.Errorf(vault.Unavailable, "it ran out before the answer came")
