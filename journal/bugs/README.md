@@ -28,6 +28,8 @@ A state that says "known limit" is in [the promises](../../docs/promises.md#know
 | EX8 | [An edited script's dumps expired another database's](EX8-edited-script-expired-another-databases-dumps.md) | Fixed |
 | EX9 | [Ransomware that deleted the originals a backup later was called normal](EX9-two-step-ransomware-was-called-normal.md) | Fixed |
 | EX10 | [The manual's `--allow-empty` did not free a central job](EX10-allow-empty-freed-no-central-job.md) | Fixed |
+| EX11 | [A folder that emptied while the last backup could not be read was kept for only 30 days](EX11-emptied-folder-was-kept-for-30-days.md) | Fixed |
+| EX12 | [The last backup before a loss expired if only another job or site had seen the loss](EX12-loss-that-only-another-job-or-site-saw.md) | Fixed |
 | CH1 | [An absolute exclude matched nothing under some tops](CH1-absolute-exclude-matched-nothing.md) | Fixed |
 | CH2 | [`--job` let a rollback take another folder's backup](CH2-job-flag-skipped-the-rollbacks-guard.md) | Fixed |
 | CH3 | [A case closed over a short name, and over the same number in a folder beside](CH3-case-closed-over-another-name.md) | Fixed |
@@ -49,7 +51,7 @@ A state that says "known limit" is in [the promises](../../docs/promises.md#know
 | AR8 | [An import reordered backups, and split an edited job](AR8-an-import-reordered-backups.md) | Fixed |
 | AR9 | [The recipes for restic and Borg lost rights and files, and mixed machines](AR9-the-import-recipes-lost-rights-and-files.md) | Fixed |
 | AR10 | [An archive's hold made a retained case overdue, and fed the next archive](AR10-archives-holds-did-too-much.md) | Fixed in part |
-| AR11 | [A replaced secret signed a receipt for a backup that restores](AR11-replaced-secret-signs-a-receipt.md) | Fixed in part |
+| AR11 | [A replaced secret signed a receipt for a backup that restores](AR11-replaced-secret-signs-a-receipt.md) | Fixed |
 | AR12 | [A rotation installed a copied secret, and kept what a second `admin` had issued](AR12-rotation-kept-a-thiefs-access.md) | Fixed in part |
 | AR13 | [With the new secrets file lost, nothing that was lost could be replaced](AR13-lost-file-and-lost-site.md) | Fixed |
 | AR14 | [One lost file of an archive cost a whole backup, and a key with a space was "no key"](AR14-one-lost-file-cost-a-whole-backup.md) | Fixed |
@@ -64,16 +66,16 @@ A state that says "known limit" is in [the promises](../../docs/promises.md#know
 | MA7 | [On Windows, others could read keys, and a backup made other programs' writes fail](MA7-windows-keys-and-writers.md) | Fixed |
 | MA8 | [The packaged agent had no home](MA8-packaged-agent-had-no-home.md) | Fixed |
 | MA9 | [A Windows restore syncs no names, its agent keeps its time zone, and no alert named two clusters](MA9-windows-names-zone-and-alert.md) | Fixed in part |
-| LI1 | [A full link between the sites carries its packs in vain](LI1-full-site-link-carries-packs-in-vain.md) | Open |
-| LI2 | [A crowd of backups behind one full uplink saves almost nothing](LI2-crowd-on-a-full-uplink-saves-nothing.md) | Open |
-| LI3 | [Machines that restore at once through one full link exit 5](LI3-restores-fail-on-a-full-link.md) | Open |
-| LI4 | [Five minutes' patience goes to the wrong callers](LI4-five-minutes-for-the-wrong-callers.md) | Open |
-| LI5 | [Restores fail behind a limited or stalling proxy, and backups at a captive portal](LI5-proxies-and-portals.md) | Open |
+| LI1 | [A full link between the sites carries its packs in vain](LI1-full-site-link-carries-packs-in-vain.md) | Fixed |
+| LI2 | [A crowd of backups behind one full uplink saves almost nothing](LI2-crowd-on-a-full-uplink-saves-nothing.md) | Fixed |
+| LI3 | [Machines that restore at once through one full link exit 5](LI3-restores-fail-on-a-full-link.md) | Fixed |
+| LI4 | [Five minutes' patience goes to the wrong callers](LI4-five-minutes-for-the-wrong-callers.md) | Fixed in part |
+| LI5 | [Restores fail behind a limited or stalling proxy, and backups at a captive portal](LI5-proxies-and-portals.md) | Fixed |
 | LI6 | [With three of twelve nodes down, unchanged data is stored again](LI6-three-nodes-down-store-data-twice.md) | Open |
 | LI7 | [A start after a merge could read the whole index](LI7-start-after-a-merge-read-the-index.md) | Fixed |
-| LI8 | [The return of the second site stops the restores that the first was serving](LI8-return-of-a-site-stops-restores.md) | Open |
-| LI9 | [A crowd of restores on very slow disks starves the cell's log](LI9-restores-fail-on-busy-disks.md) | Open |
-| LI10 | [Recovery from a power cut is slow, and `status` overstates trouble](LI10-slow-recovery-and-false-alarms.md) | Open |
+| LI8 | [The return of the second site stops the restores that the first was serving](LI8-return-of-a-site-stops-restores.md) | Fixed |
+| LI9 | [A crowd of restores on very slow disks starves the cell's log](LI9-restores-fail-on-busy-disks.md) | Fixed |
+| LI10 | [Recovery from a power cut is slow, and `status` overstates trouble](LI10-slow-recovery-and-false-alarms.md) | Fixed in part |
 | NC1 | [A restore that excluded the list of accounts gave files to other people](NC1-owners-went-by-number-without-their-accounts.md) | Fixed |
 | NC2 | [A rollback ignored an exclude that named its destination](NC2-rollback-ignored-an-exclude-by-its-destination.md) | Fixed |
 | NC3 | [A writable overlay over a new image was saved with the old one's bytes](NC3-writable-overlay-kept-old-bytes.md) | Fixed |
@@ -83,6 +85,7 @@ A state that says "known limit" is in [the promises](../../docs/promises.md#know
 | NC7 | [`cat --by-name` said that a live S3 object did not exist](NC7-cat-by-name-denied-an-object.md) | Fixed |
 | NC8 | [A rollback kept the flags that had been set since the backup](NC8-rollback-kept-later-flags.md) | Fixed |
 | NC9 | [A backup's second attempt expected a mount whose loss had been accepted](NC9-second-attempt-expected-a-retired-mount.md) | Fixed |
+| NC10 | [The PostgreSQL recipe unmounted its overlay under a server that was still exiting](NC10-recipe-unmounted-under-an-exiting-server.md) | Fixed |
 | NO1 | [Two histories each changed the secret, and the merge dropped one](NO1-two-histories-two-secrets.md) | Fixed in part |
 | NO2 | [A merge of two histories shut out the nodes that held the backups](NO2-merge-dropped-live-nodes.md) | Fixed in part |
 | NO3 | [Status was healthy before two histories had met](NO3-healthy-before-histories-met.md) | Fixed |
@@ -91,7 +94,7 @@ A state that says "known limit" is in [the promises](../../docs/promises.md#know
 | NO6 | [Cells that were lost crosswise could be replaced only with a waiver](NO6-crosswise-loss-needed-a-waiver.md) | Fixed |
 | NR1 | [Old disks with a one-site hold crashed every leader of their cell](NR1-lone-hold-on-old-disks-crashed-leaders.md) | Fixed |
 | NR2 | [An import that its repeat overtook exited 8 after adding backups](NR2-overtaken-import-exited-8.md) | Fixed |
-| NR3 | [A backup that is being parked exits 8 after its site goes back to older disks](NR3-parking-backup-denied-after-old-disks.md) | Open |
+| NR3 | [A backup that is being parked exits 8 after its site goes back to older disks](NR3-parking-backup-denied-after-old-disks.md) | Fixed |
 | LC1 | [One shrunk job stopped the thinning of its whole source](LC1-shrunk-job-stopped-the-thinning.md) | Fixed |
 | LC1a | [A job is marked as shrunk from another job of its path](LC1a-job-marked-as-shrunk-from-another.md) | Open |
 | LC2 | [Cut-off dumps expired the only whole one, if that was dated or imported](LC2-cut-dumps-expired-a-whole-dated-one.md) | Fixed |
@@ -99,8 +102,10 @@ A state that says "known limit" is in [the promises](../../docs/promises.md#know
 | TK2 | [A first start of the new release on empty folders destroyed keys](TK2-upgrade-onto-empty-folders.md) | Fixed |
 | TK3 | [A half-upgraded cluster called a rotation complete too soon](TK3-half-upgraded-rotation-leaves-old-keys.md) | Fixed |
 | TK4 | [One lost key stopped every rotation](TK4-lost-key-stops-every-rotation.md) | Fixed |
-| TK6 | [Removed nodes took the keys of erased backups with them](TK6-removed-nodes-keep-erased-keys.md) | Fixed |
-| TK7 | [A refused late node closes both sites at their next restart](TK7-refused-late-node-closes-the-cluster.md) | Open |
+| TK6 | [Removed nodes took the keys of erased backups with them](TK6-removed-nodes-keep-erased-keys.md) | Fixed in part |
+| TK7 | [A refused late node closes both sites at their next restart](TK7-refused-late-node-closes-the-cluster.md) | Fixed |
+| WD1 | [A backup that was made beside wrong disks went with them](WD1-backup-made-on-wrong-disks.md) | Open |
+| I40 | [A starved host stalled backups for up to 7 s](I40-starved-host-stalled-backups.md) | Fixed in part |
 | TP1 | [The agent's pipefail made a working script skip a database](TP1-pipefail-made-a-script-skip-a-database.md) | Fixed |
 | TP2 | [A full backup by hand expired for one that excludes more](TP2-full-backup-by-hand-joined-a-job-that-excludes.md) | Fixed |
 | TP3 | [One job's `--allow-empty` accepted the loss for another](TP3-one-jobs-allow-empty-freed-another.md) | Fixed in part |
@@ -113,7 +118,7 @@ A state that says "known limit" is in [the promises](../../docs/promises.md#know
 | TP10 | [A half-upgraded erasure cost the last whole backup its 30 days](TP10-home-of-0-8-asked-for-no-mark.md) | Fixed |
 | TP11 | [An edit of a job hid ransomware that worked in two steps](TP11-edit-hid-two-step-ransomware.md) | Fixed |
 | TR1 | [A case closed over a folder with the same number](TR1-case-closed-over-the-same-number.md) | Fixed |
-| TR2 | [A rollback missed an exclude in its destination](TR2-rollback-missed-an-exclude.md) | Fixed in part |
+| TR2 | [A rollback missed an exclude in its destination](TR2-rollback-missed-an-exclude.md) | Fixed |
 | TR3 | [A failed `--only` pinned later recoveries to an old backup](TR3-failed-part-pinned-later-recoveries.md) | Fixed |
 | TR4 | [A year in patients' numbers made everyone a lookalike](TR4-year-made-everyone-a-lookalike.md) | Fixed |
 | TR5 | [A restore with the backup's own exclude gave nothing](TR5-exclude-above-the-top-gave-nothing.md) | Fixed |
@@ -121,9 +126,9 @@ A state that says "known limit" is in [the promises](../../docs/promises.md#know
 | TR7 | [A stopped restore overruled a later request](TR7-stopped-restore-overruled-a-request.md) | Fixed |
 | TR8 | [Many cases stopped a restore without them](TR8-many-cases-stopped-a-restore.md) | Fixed |
 | TS1 | [Stale S3 writes passed for each other's repeats, and erased newer objects](TS1-stale-writes-vouched-for-each-other.md) | Fixed |
-| TS2 | [A second cluster's archive erased the object that a first one had brought](TS2-second-import-erased-the-firsts-object.md) | Fixed in part |
+| TS2 | [A second cluster's archive erased the object that a first one had brought](TS2-second-import-erased-the-firsts-object.md) | Fixed |
 | TS3 | [A client with a slow clock cannot at once replace what another has just put](TS3-slow-clock-is-refused.md) | Open |
-| TS4 | [`--job KEY` can take the object of another S3 key](TS4-job-flag-takes-another-s3-key.md) | Open |
+| TS4 | [`--job KEY` can take the object of another S3 key](TS4-job-flag-takes-another-s3-key.md) | Fixed |
 | TS5 | [An archive with new S3 objects stalled an import into a cluster of 0.8.0](TS5-new-objects-stalled-an-import-into-0.8.0.md) | Fixed |
 | TS6 | [A hold or a lock on a damaged backup missed its only whole copy](TS6-hold-missed-a-damaged-backups-copy.md) | Fixed |
 
@@ -148,7 +153,7 @@ A state that says "known limit" is in [the promises](../../docs/promises.md#know
 | Z14 | [A long job starved the others, and a moved window started a run outside it](Z14-long-job-starved-the-others.md) | Fixed |
 | Z15 | [MinIO's clients were refused, and `mc mirror -a` copied nothing](Z15-minio-clients.md) | Fixed |
 | Z16 | [A failed dump in a pipeline was saved](Z16-failed-dump-in-a-pipeline-was-saved.md) | Fixed |
-| Z17 | [An S3 key outlived the administrator who issued it](Z17-s3-key-outlives-its-issuer.md) | Fixed; open at one site alone |
+| Z17 | [An S3 key outlived the administrator who issued it](Z17-s3-key-outlives-its-issuer.md) | Fixed |
 | Z18 | [A restore trusted `syncfs` on kernels where it reports nothing](Z18-syncfs-on-old-kernels.md) | Fixed |
 | Z19 | [A node kept its old state on disk after a snapshot, and slept under Pebble's lock](Z19-old-state-stayed-after-a-snapshot.md) | Fixed |
 | Z20 | [Slips in job files were taken, or refused without a line](Z20-slips-in-job-files.md) | Fixed |
