@@ -415,7 +415,10 @@ func (n *node) openEnrolment() error {
 }
 
 func (n *node) openGateway() error {
-	claims, err := claim.New(claim.Config{Peers: n.gated, Server: n.server, Log: n.cell, Complete: n.packs.Complete, Poll: n.packs.Poll})
+	claims, err := claim.New(claim.Config{
+		Peers: n.gated, Server: n.server, Log: n.cell, Complete: n.packs.Complete, Poll: n.packs.Poll,
+		Revive: n.repair.Revive,
+	})
 	if err != nil {
 		return err
 	}

@@ -24,13 +24,18 @@ const (
 // awaitReadable returns once word has come for all the refs. A client that is told Stale sends the others again.
 // A stream cannot be read twice, and a redacted copy has no client, so those are told to try later.
 func (g *Gateway) awaitReadable(ctx context.Context, u *upload, word func(context.Context) (refset.Set, error), stream bool) error {
-	giveUp := time.Now().Add(min(site.ElectionPatience+time.Since(u.opened)/waitShare, longestWait))
-	for {
+	began := time.Now()
+	patience := site.ElectionPatience + time.Since(u.opened)/waitShare
+	for lacked := 0; ; {
 		unreadable, err := word(ctx)
 		if err != nil || len(unreadable) == 0 {
 			return err
 		}
-		if time.Now().After(giveUp) || !pace.Sleep(ctx, askAgainGap) {
+		if unreadable.Len() < lacked { // the packs are coming back, and sending them again would store them twice
+			patience = max(patience, time.Since(began)+site.ElectionPatience)
+		}
+		lacked = unreadable.Len()
+		if time.Since(began) > min(patience, longestWait) || !pace.Sleep(ctx, askAgainGap) {
 			kind := vault.Stale
 			if stream || u.Replaces != nil {
 				kind = vault.Unavailable

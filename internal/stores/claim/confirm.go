@@ -86,8 +86,11 @@ func (s *Service) confirmHere(ctx context.Context, refs refset.Set) (refset.Set,
 			}
 		}
 		if refs = s.unreadable(ctx, refs); len(refs) == 0 {
-			break
+			return refs, nil
 		}
+	}
+	if s.revive != nil {
+		s.revive(refs)
 	}
 	return refs, nil
 }

@@ -616,6 +616,51 @@ func (x *OfferReply) GetRoom() int64 {
 	return 0
 }
 
+// ReviveRequest (level 5) names stored packs that a commit waits for, and that have too many nodes down to be read.
+type ReviveRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Packs         [][]byte               `protobuf:"bytes,11100,rep,name=packs,proto3" json:"packs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReviveRequest) Reset() {
+	*x = ReviveRequest{}
+	mi := &file_internal_stores_repair_repair_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReviveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReviveRequest) ProtoMessage() {}
+
+func (x *ReviveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_stores_repair_repair_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReviveRequest.ProtoReflect.Descriptor instead.
+func (*ReviveRequest) Descriptor() ([]byte, []int) {
+	return file_internal_stores_repair_repair_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ReviveRequest) GetPacks() [][]byte {
+	if x != nil {
+		return x.Packs
+	}
+	return nil
+}
+
 type Empty struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -624,7 +669,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_internal_stores_repair_repair_proto_msgTypes[10]
+	mi := &file_internal_stores_repair_repair_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -636,7 +681,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_stores_repair_repair_proto_msgTypes[10]
+	mi := &file_internal_stores_repair_repair_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -649,7 +694,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_internal_stores_repair_repair_proto_rawDescGZIP(), []int{10}
+	return file_internal_stores_repair_repair_proto_rawDescGZIP(), []int{11}
 }
 
 var File_internal_stores_repair_repair_proto protoreflect.FileDescriptor
@@ -694,7 +739,9 @@ const file_internal_stores_repair_repair_proto_rawDesc = "" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\" \n" +
 	"\n" +
 	"OfferReply\x12\x12\n" +
-	"\x04room\x18\x01 \x01(\x03R\x04room\"\a\n" +
+	"\x04room\x18\x01 \x01(\x03R\x04room\"&\n" +
+	"\rReviveRequest\x12\x15\n" +
+	"\x05packs\x18\xdcV \x03(\fR\x05packs\"\a\n" +
 	"\x05EmptyB7Z5github.com/lockvault/lockvault/internal/stores/repairb\x06proto3"
 
 var (
@@ -709,7 +756,7 @@ func file_internal_stores_repair_repair_proto_rawDescGZIP() []byte {
 	return file_internal_stores_repair_repair_proto_rawDescData
 }
 
-var file_internal_stores_repair_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_stores_repair_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_stores_repair_repair_proto_goTypes = []any{
 	(*VerifyRequest)(nil),  // 0: lockvault.repair.VerifyRequest
 	(*VerifyReply)(nil),    // 1: lockvault.repair.VerifyReply
@@ -721,7 +768,8 @@ var file_internal_stores_repair_repair_proto_goTypes = []any{
 	(*Offer)(nil),          // 7: lockvault.repair.Offer
 	(*Offered)(nil),        // 8: lockvault.repair.Offered
 	(*OfferReply)(nil),     // 9: lockvault.repair.OfferReply
-	(*Empty)(nil),          // 10: lockvault.repair.Empty
+	(*ReviveRequest)(nil),  // 10: lockvault.repair.ReviveRequest
+	(*Empty)(nil),          // 11: lockvault.repair.Empty
 }
 var file_internal_stores_repair_repair_proto_depIdxs = []int32{
 	8, // 0: lockvault.repair.Offer.shards:type_name -> lockvault.repair.Offered
@@ -743,7 +791,7 @@ func file_internal_stores_repair_repair_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_stores_repair_repair_proto_rawDesc), len(file_internal_stores_repair_repair_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

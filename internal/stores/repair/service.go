@@ -74,6 +74,7 @@ type Service struct {
 	retainedUnder                atomic.Pointer[custody] // set if the last compaction retained orphans
 	dead                         sinceFile               // it has held dead bytes that are due
 	awaited                      awaited
+	revivals                     revivals
 	ushering, taking             pace.Lock // held while an offer is passed on, and while one is taken up
 }
 
@@ -84,6 +85,7 @@ func New(config Config) *Service {
 		rescanWanted: pace.NewBell(), swept: pace.NewBell(), trimmed: pace.NewBell(), lossChanged: pace.NewBell(), thinned: pace.NewBell(),
 		missingChanged: pace.NewBell(), awaited: awaited{slots: refset.Set{}}, maxJobs: cmp.Or(config.MaxJobs, maxJobs),
 	}
+	s.revivals.wake, s.revivals.wanted = pace.NewBell(), map[vault.PackID]bool{}
 	s.life, s.stop = context.WithCancel(context.Background())
 	s.dead.load(s.store.FS, s.store.FS.PathJoin(s.store.Dir, "dead-since"), config.Clock)
 	s.takeUpLapse()
@@ -98,6 +100,7 @@ func New(config Config) *Service {
 	listMethod.Handle(config.Server, s.serveList)
 	usherMethod.Handle(config.Server, s.serveUsher)
 	takeMethod.Handle(config.Server, s.serveTake)
+	reviveMethod.Handle(config.Server, s.serveRevive)
 	config.Log.Lead(s.keepTrimmed)
 	config.Log.Lead(s.keepLossesKnown)
 	config.Log.Lead(s.keepSeeking)
@@ -112,7 +115,7 @@ func (s *Service) Run(ctx context.Context) error {
 		return nil // the node is stopping
 	}
 	var jobs sync.WaitGroup
-	for _, job := range []func(context.Context){s.keepRepaired, s.keepCompact, s.keepScrubbed, s.keepRoomy} {
+	for _, job := range []func(context.Context){s.keepRepaired, s.keepCompact, s.keepScrubbed, s.keepRoomy, s.keepReviving} {
 		jobs.Go(func() { job(ctx) })
 	}
 	jobs.Wait()

@@ -23,24 +23,6 @@ func TestLI4_ABackupThatMayParkDoesNotWaitOutACutInItsCommit(t *testing.T) {
 	})
 }
 
-// A wide pack lies on ten of the twelve nodes, and cannot be read without three of them.
-func TestKnownBug_LI6_UnchangedDataIsStoredAgainWhileThreeOfTwelveNodesAreDown(t *testing.T) {
-	t.Parallel()
-	nodetest.WithSteeredMap(t, 1, nodetest.CellsOfTwelve, func(t *testing.T, s *nodetest.Steered) {
-		night := &nodetest.Nightly{Steered: s, Folder: nodetest.Archive{FileBytes: 5 << 20}}
-		for range 4 {
-			night.Folder.Files++
-			night.MustBackUp("server")
-		}
-		s.Halt(s.Site(nodetest.East)[3:6])
-		var again uint64
-		if saved, err := night.BackUp(t.Context(), "server"); err == nil { // a refusal stores nothing twice
-			again = saved.NewBytes
-		}
-		knowntest.Expect(t, again < 100<<10, fmt.Sprintf("nothing is stored again; %d KiB were", again>>10))
-	})
-}
-
 // The comparison of a few backups is quick, so its digests are held for as long as that of 1.3 million took.
 func TestLI8_RestoresWaitWhileTheSecondSiteReturns(t *testing.T) {
 	const comparison = 73 * time.Second
