@@ -72,9 +72,10 @@ func TestTheEndOfGroupsIsJudgedByTheirGaps(t *testing.T) {
 		"close together":      {1, steady(20 * ms), IdleAfter},
 		"further apart":       {1, steady(110 * ms), 330 * ms},
 		"far apart":           {1, steady(700 * ms), groupsEndAfter},
-		"one was late":        {1, append(steady(20*ms), 150*ms, 20*ms), 450 * ms},
-		"only just begun":     {1, steady(20 * ms)[:3], groupsEndAfter},
-		"begun again":         {1, append(steady(20*ms), time.Hour, 20*ms), groupsEndAfter},
+		"in two waves":        {1, append(steady(20*ms), 400*ms, 20*ms), IdleAfter},
+		"slowing down":        {1, append(steady(20*ms), steady(300 * ms)[:4]...), 900 * ms},
+		"the first ever":      {1, steady(20 * ms)[:1], groupsEndAfter},
+		"the next night":      {1, append(steady(110*ms), time.Hour), 330 * ms},
 		"in a site of a few":  {3, steady(20 * ms), 3 * IdleAfter},
 		"in a site of dozens": {40, steady(20 * ms), groupsEndAfter},
 	} {
