@@ -36,13 +36,13 @@ func (s *Shard) unwiped() (slots refset.Slots) {
 // Range is some bytes of a stored shard.
 type Range struct{ At, Length int }
 
-// Extend appends a range to ascending ones, or joins it to the last if no more than gap bytes lie between them.
-func Extend(ranges []Range, next Range, gap int) []Range {
+// extend appends a range to ascending ones, or joins it to the last if no more than gap bytes lie between them.
+func extend(ranges []Range, next Range, gap int) []Range {
 	last := len(ranges) - 1
 	if last < 0 || ranges[last].At+ranges[last].Length+gap < next.At {
 		return append(ranges, next)
 	}
-	ranges[last].Length = max(ranges[last].Length, next.At+next.Length-ranges[last].At)
+	ranges[last].Length = next.At + next.Length - ranges[last].At
 	return ranges
 }
 
@@ -82,8 +82,8 @@ func Wipe(from *io.SectionReader, keep refset.Slots) (Wiping, error) {
 			clear(e)
 			// Rounded up to whole pieces, so that even the length says less.
 			binary.BigEndian.PutUint32(e, wipedBit|uint32(size*s.Geometry.Data()))
-			wiping.Changed = Extend(wiping.Changed, Range{entries + i*len(e), len(e)}, tableGap)
-			wiping.Zeros = Extend(wiping.Zeros, Range{at, size}, 0)
+			wiping.Changed = extend(wiping.Changed, Range{entries + i*len(e), len(e)}, tableGap)
+			wiping.Zeros = extend(wiping.Zeros, Range{at, size}, 0)
 		}
 		i, at = i+1, at+size
 	}
@@ -94,6 +94,6 @@ func Wipe(from *io.SectionReader, keep refset.Slots) (Wiping, error) {
 		return Wiping{Left: wiping.Left}, nil
 	}
 	s.raw[0] = s.Geometry.wipedVersion()
-	wiping.Table, wiping.Changed = draft{raw: s.raw}.finish(), Extend(wiping.Changed, sum, tableGap)
+	wiping.Table, wiping.Changed = draft{raw: s.raw}.finish(), extend(wiping.Changed, sum, tableGap)
 	return wiping, nil
 }

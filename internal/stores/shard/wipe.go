@@ -14,7 +14,7 @@ import (
 	"github.com/lockvault/lockvault/internal/formats/pack"
 )
 
-// Wiping overwrites a segment's dead bytes with zeros. It frees no space, and writes only what is dead.
+// Wiping overwrites a segment's dead bytes with zeros. It frees no space, and changes only what is dead.
 // Tables change too, and a power cut may tear those, so every write is first made durable in a journal.
 
 const (
@@ -23,8 +23,6 @@ const (
 	// segmentsPerJournal bounds the journal, and how long a wipe goes on without giving way.
 	segmentsPerJournal = 16
 )
-
-var zeroBytes [64 << 10]byte
 
 // wipe is what wiping one segment takes.
 type wipe struct {
@@ -255,20 +253,8 @@ func (s *Store) writeOver(segment *SegmentWipe) error {
 		return err
 	}
 	defer closeQuietly(file)
-	expectPages(file, segment.Writes)
-	for _, w := range segment.Writes {
-		parts := [][]byte{w.Data}
-		for left := int(w.Zeros); left > 0; left -= len(zeroBytes) {
-			parts = append(parts, zeroBytes[:min(left, len(zeroBytes))])
-		}
-		at := w.Offset
-		for _, part := range parts {
-			if _, err := file.WriteAt(part, at); err != nil {
-				return err
-			}
-			at += int64(len(part))
-		}
-		s.compacted.Add(uint64(at - w.Offset))
+	if err := s.writeRuns(file, segment.Writes); err != nil {
+		return err
 	}
 	return file.SyncData()
 }

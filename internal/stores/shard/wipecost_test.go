@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"math/rand/v2"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -77,5 +79,32 @@ func TestAThoroughCompactionWipesNeighboursAndCopiesWhatIsScattered(t *testing.T
 				require.True(t, bytes.HasSuffix(raw, last))
 			}
 		})
+	}
+}
+
+func TestAWipeJoinsCloseWritesAndKeepsAllBetweenThem(t *testing.T) {
+	writes := []*Overwrite{
+		{Offset: 5000, Zeros: 100}, {Offset: 10, Data: []byte("table")}, {Offset: 5000 + requestBytes, Zeros: 1},
+		{Offset: 100 << 10, Zeros: 2*runBytes + 1}, {Offset: 1<<20 - 2, Zeros: 2},
+	}
+	for readsFail, wantWrites := range map[bool]int{false: 5, true: 7} {
+		want := make([]byte, 1<<20)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(want)
+		disk, count := diskWith(t, bytes.Clone(want)), 0
+		file, err := errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileWriteAt {
+				count++
+			} else if op.Kind == errorfs.OpFileReadAt && readsFail {
+				return syscall.EIO
+			}
+			return nil
+		})).OpenReadWrite(testDir+"/"+segmentName(0), vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		require.NoError(t, new(Store).writeRuns(file, writes))
+		for _, w := range writes {
+			copy(want[w.Offset:], append(w.Data, make([]byte, w.Zeros)...))
+		}
+		require.True(t, bytes.Equal(want, contents(t, disk, testDir+"/"+segmentName(0))))
+		require.Equal(t, wantWrites, count)
 	}
 }
