@@ -8,8 +8,9 @@ A trial build timed each of its steps on every node. It reclaims 14,027 chunks a
 Compaction gives way to clients, and a node counted as busy for 1.5 s after the last backup that its log filed. That constant [was set for 1,000 nodes](cost-of-a-group.md#the-stall-was-compaction-again), whose groups come half a second apart.
 On 16 nodes they come some tens of milliseconds apart, and every node slept through the rest.
 
-The wait is now three times the longest of the last eight gaps, between 200 ms for each of the site's cells and 1.5 s. So a site of eight cells waits as before, where a mistake would start every cell at once.
-With one cell a mistake costs one step, since each step gives way again. My first form only ever raised the deadline, so the first groups' 1.5 s outlasted a short night. Its test showed that.
+The wait is now three times the median of the last seven gaps, between 200 ms for each of the site's cells and 1.5 s. So a site of eight cells waits as before, where a mistake would start every cell at once.
+With one cell a mistake costs one step, since each step gives way again. Two earlier forms failed. One only ever raised the deadline, so the first groups' 1.5 s outlasted a short night.
+The other went by the longest gap. On 32 cores the nodes still slept for 0.3 to 1.4 s, most likely since the lull between two waves of machines was that gap.
 
 ## The whole store was copied
 
@@ -23,14 +24,23 @@ Those very writes were replayed on the same 102 files, 64 at once, on ext4 on a 
 | Copy the files, without parsing them | 1.47 to 1.50 | 0.9 to 1.0 | 600, 1,050 MB | 2,300, 1,670 MB | 1.07 to 1.21 |
 | Write each hole | 1.19 to 1.35 | 1.7 to 1.9 | 35,600, 145 MB | 34,000, 325 MB | 0.59 |
 | Ask for all their pages first | 1.06 to 1.21 | 1.4 | 22,400, 215 MB | The same | 0.56 to 0.66 |
-| **The same, across gaps of 16 KiB** | 1.01 to 1.11 | 1.3 | 11,800, 310 MB | The same | 0.60 to 0.63 |
-| Also write across those gaps | 0.86 to 0.91 | 1.2 | The same | 18,000, 470 MB | 0.52 to 0.56 |
+| The same, across gaps of 16 KiB | 1.01 to 1.11 | 1.3 | 11,800, 310 MB | The same | 0.60 to 0.63 |
+| **Also write across those gaps** | 0.86 to 0.91 | 1.2 | The same | 18,000, 470 MB | 0.52 to 0.56 |
 | Read and write across gaps of 64 KiB | 1.25 | 1.4 | 3,100, 620 MB | 4,800, 930 MB | 0.47 |
 
-So a request costs about as much as 16 KiB, and the choice now goes by a wipe's runs of pages, once its tables have been read. A file that is a sixteenth dead is still copied, for its space.
+So a request costs about as much as 16 to 24 KiB, and the choice now goes by a wipe's runs, once its tables have been read: a file is copied if they cost three quarters of that. A file that is a sixteenth dead is still copied, for its space.
 Counting runs from the directory would need no read. But it cannot tell tonight's holes from those of earlier nights, so an aged store would have gone back to copying.
 
-Writing across the gaps was not taken. It gains about an eighth, and puts whole pages of live chunks in flight on all six nodes of a pack at once.
+I first chose not to write across the gaps, which gained only an eighth on those four cores. On 32 idle cores that was wrong. These are two runs each of the whole night, in turn, all with the sleep by the longest gap:
+
+| `gc --wait` | It took, s | The nodes' CPU in it, s | Written | The disk's requests |
+| --- | --- | --- | --- | --- |
+| Copy, as before | 2.52, 4.07 | 5.9, 6.6 | 1,700 MB | 12,600, 8,600 |
+| Write each hole | 2.81, 2.07 | **12.0, 15.2** | 610, 730 MB | 51,000, 44,000 |
+| **Write across gaps of 24 KiB** | 1.72, 1.85 | 6.8, 4.8 | 800 MB | 32,000, 33,000 |
+
+That CPU was not profiled. It is probably 64 threads contending for one disk's queue. Writing across a gap puts live bytes back as they were read, as the kernel does within a page, so a torn write leaves them the same.
+If a run cannot be read, its holes are written one by one.
 No disk that seeks was at hand. There the requests come in order and about 30 to a track, which should cost about a pass over the file.
 
 A wipe also wrote each table whole, and first to its journal: 64 MB twice. It now writes the entries that change, and the journals have 10 MB.
