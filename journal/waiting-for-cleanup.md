@@ -48,3 +48,27 @@ A wipe also wrote each table whole, and first to its journal: 64 MB twice. It no
 ## A trim read every table whole
 
 It did so to count the bytes that stay. For a pack that has never lacked a slot, it now fetches only the dead slots' entries and subtracts. Any other pack, or any short answer, goes the old way.
+
+On four busy cores that made no difference that could be told from the noise. On 32 idle ones a trim takes about 45 ms.
+
+## Against 0.8.0
+
+Three runs each in turn, on 32 cores. The new build had its timers in, and other work of the time. Five of the six runs hit their time limit in the restores that follow the last night, so those were not compared.
+
+| | 0.8.0 | Now | Ratio of the medians | Aim |
+| --- | --- | --- | --- | --- |
+| `gc --wait`, s | 2.87, 2.43, 2.57 | 1.48, 1.59, 1.67 | 0.62 | About 0.27 |
+| The night's window, s | 4.33, 4.61, 4.43 | 2.89, 3.48, 3.46 | **0.78** | 0.5 |
+| Read and written in `gc --wait`, MB | 1,090 and 1,730 | 560 and 840 | 0.5 | |
+| The nodes' CPU in it, s | 7.0, 5.6, 6.8 | 8.3, 9.3, 8.4 | 1.23 | |
+| The nodes' CPU a backup, ms | 86, 95, 92 | 95, 109, 103 | **1.12** | 0.4 |
+| The same on the night before | 23, 28, 23 | 27, 27, 27 | 1.17 | |
+
+So the wait is shorter and the CPU is higher, and both aims are missed. The night of `bench night` was not measured: its window ends once chunks are reclaimed, before the steps that changed.
+
+## What stands in the way
+
+- **The disk.** Both cycles and the trim are over after 0.15 s. The rest is about 28,000 requests to the one disk that all sixteen nodes share, since each dead chunk has twelve pieces, two thirds of them out of the cache.
+  The bare writes took 0.5 s warm and 0.9 s cold in the first table, and the files that are a sixteenth dead are copied beside them.
+- **CPU.** The backups and erasures take 35 to 45 ms a backup before cleanup begins, which is already over the aim for the whole night. After it the index's drops and their compaction take about 10 ms.
+- **Not tried:** fewer than four wipes at once on a node, which may cut the contention, and reading cold files past the page cache.
