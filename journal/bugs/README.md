@@ -71,7 +71,7 @@ A state that says "known limit" is in [the promises](../../docs/promises.md#know
 | LI3 | [Machines that restore at once through one full link exit 5](LI3-restores-fail-on-a-full-link.md) | Fixed |
 | LI4 | [Five minutes' patience goes to the wrong callers](LI4-five-minutes-for-the-wrong-callers.md) | Fixed in part |
 | LI5 | [Restores fail behind a limited or stalling proxy, and backups at a captive portal](LI5-proxies-and-portals.md) | Fixed |
-| LI6 | [With three of twelve nodes down, unchanged data is stored again](LI6-three-nodes-down-store-data-twice.md) | Open |
+| LI6 | [With three of twelve nodes down, unchanged data is stored again](LI6-three-nodes-down-store-data-twice.md) | Fixed in part |
 | LI7 | [A start after a merge could read the whole index](LI7-start-after-a-merge-read-the-index.md) | Fixed |
 | LI8 | [The return of the second site stops the restores that the first was serving](LI8-return-of-a-site-stops-restores.md) | Fixed |
 | LI9 | [A crowd of restores on very slow disks starves the cell's log](LI9-restores-fail-on-busy-disks.md) | Fixed |
