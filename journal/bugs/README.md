@@ -131,6 +131,7 @@ A state that says "known limit" is in [the promises](../../docs/promises.md#know
 | TS4 | [`--job KEY` can take the object of another S3 key](TS4-job-flag-takes-another-s3-key.md) | Fixed |
 | TS5 | [An archive with new S3 objects stalled an import into a cluster of 0.8.0](TS5-new-objects-stalled-an-import-into-0.8.0.md) | Fixed |
 | TS6 | [A hold or a lock on a damaged backup missed its only whole copy](TS6-hold-missed-a-damaged-backups-copy.md) | Fixed |
+| TL1 | [A failed dump was saved, since a library named pipefail](TL1-library-vouched-for-pipefail.md) | Fixed |
 
 ## Found in 0.7.0
 

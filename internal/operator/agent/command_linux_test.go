@@ -166,3 +166,35 @@ func TestTP1_ASourcedFileIsReadAsTheShellWould(t *testing.T) {
 		require.Equal(t, want.strict, found.setsPipefail, script)
 	}
 }
+
+func TestTL1_OnlyPipefailThatHoldsInTheScriptsShellVouchesForIt(t *testing.T) {
+	const dump = "\n(exit 2) | cat || exit 1\n"
+	library := filepath.Join(t.TempDir(), "library")
+	requireFails := func(start string, refused bool) {
+		_, err := startScript(t, "#!/bin/bash\n"+start+dump)
+		require.Error(t, err, start)
+		require.Equal(t, refused, strings.Contains(err.Error(), `add "set -o pipefail"`), start)
+	}
+	for line, refused := range map[string]struct{ own, sourced bool }{
+		"HOST=$(set -o pipefail; uname | cat)":   {true, true},
+		"(set -o pipefail) 2>/dev/null && HAS=1": {true, true},
+		"set +o pipefail":                        {true, true},
+		"set -e +o pipefail":                     {true, true},
+		"shopt -uo pipefail":                     {true, true},
+		"set -o pipefail | cat":                  {true, true},
+		"set -o pipefail &":                      {true, true},
+		"f() ( set -o pipefail )":                {true, true},
+		"if true; then set -o pipefail; fi":      {false, true},
+		"set -o errexit -o pipefail":             {},
+		"shopt -s -o pipefail":                   {},
+		"builtin set -Eeuo pipefail":             {},
+		"command set -o pipefail 2>/dev/null":    {},
+	} {
+		requireFails(line, refused.own)
+		require.NoError(t, os.WriteFile(library, []byte(line), 0o600))
+		requireFails(". "+library, refused.sourced)
+		requireFails("(. "+library+")", true)
+	}
+	require.NoError(t, os.WriteFile(library, []byte("set -o pipefail\nset +o pipefail"), 0o600))
+	requireFails(". "+library, true)
+}

@@ -28,12 +28,15 @@ type pipelines struct {
 	exitsOnError bool
 	// setsPipefail says that the script's author has chosen where that option holds.
 	setsPipefail bool
-	sourced      int
+	// leavesPipefailOn has the commands that source a file which does so.
+	leavesPipefailOn map[*syntax.CallExpr]bool
+	sourced          int
 }
 
 func pipelinesIn(path string, script []byte) *pipelines {
-	p := &pipelines{setsPipefail: startsWithPipefail.Match(script)}
-	if p.search(path, script, false); p.readsStatus && p.first != "" {
+	p := &pipelines{leavesPipefailOn: map[*syntax.CallExpr]bool{}}
+	p.setsPipefail = p.search(path, script, false) || startsWithPipefail.Match(script)
+	if p.readsStatus && p.first != "" {
 		p.tested = cmp.Or(p.tested, p.first+" whose status the script may test")
 	}
 	return p
@@ -44,17 +47,17 @@ func (p *pipelines) noteUnknown(format string, args ...any) {
 	p.first, p.tested = cmp.Or(p.first, why), cmp.Or(p.tested, why)
 }
 
-func (p *pipelines) search(path string, script []byte, tested bool) {
+// search notes the pipelines of a file, and reports whether that turns pipefail on.
+func (p *pipelines) search(path string, script []byte, tested bool) bool {
 	isSourced := p.sourced > 0
 	file, err := parse(script)
 	if err != nil {
 		p.noteUnknown("%s cannot be searched for pipelines (%v)", path, err)
-		p.setsPipefail = p.setsPipefail || !isSourced && namesPipefail.Match(script)
-		return
+		return !isSourced && namesPipefail.Match(script)
 	}
-	p.setsPipefail = p.setsPipefail || setsPipefail(file, isSourced)
 	p.exitsOnError = p.exitsOnError || errexit.Match(script)
 	p.walk(path, file, tested)
+	return p.turnsOnPipefail(file, isSourced)
 }
 
 func parse(script []byte) (*syntax.File, error) {
@@ -62,27 +65,6 @@ func parse(script []byte) (*syntax.File, error) {
 		return nil, fmt.Errorf("it has over %d bytes", maxScriptBytes)
 	}
 	return syntax.NewParser().Parse(bytes.NewReader(script), "")
-}
-
-var (
-	startsWithPipefail = regexp.MustCompile(`\A#!.*\bpipefail\b`)
-	// namesPipefail has to do for a script that cannot be parsed.
-	namesPipefail = regexp.MustCompile(`(?m)^[^#\n]*\bpipefail\b`)
-)
-
-// setsPipefail reports whether a file sets that option for its own shell, and not only for one that it starts.
-// In a sourced file a function does not count, since the script may never call it.
-func setsPipefail(file *syntax.File, isSourced bool) (sets bool) {
-	syntax.Walk(file, func(node syntax.Node) bool {
-		if call, isCall := node.(*syntax.CallExpr); isCall && len(call.Args) > 1 {
-			isOption := func(word *syntax.Word) bool { return plainText(word.Parts) == "pipefail" }
-			isSetter := slices.Contains([]string{"set", "shopt", "setopt"}, call.Args[0].Lit())
-			sets = sets || isSetter && slices.ContainsFunc(call.Args, isOption)
-		}
-		_, isFunction := node.(*syntax.FuncDecl)
-		return !isSourced || !isFunction
-	})
-	return sets
 }
 
 // plainText returns a word without its quotes, or "" if the shell may put something in for a part of it.
@@ -197,5 +179,5 @@ func (p *pipelines) follow(path string, call *syntax.CallExpr, tested bool) {
 	if err != nil {
 		p.noteUnknown("%s cannot be searched for pipelines (%v)", name, err)
 	}
-	p.search(name, script, tested)
+	p.leavesPipefailOn[call] = p.search(name, script, tested)
 }
