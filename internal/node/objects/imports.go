@@ -32,18 +32,21 @@ func (s *Service) TermsOfImport(ctx context.Context, u *catalog.Upload, object *
 func (s *Service) checkSparesOwn(ctx context.Context, state rsm.Reader, object *api.Object, past *api.Past) error {
 	overwritable := func(b *catalog.Backup) bool { return !b.Object.Versioned && !b.Object.Hidden }
 	current, err := first(s.versions(ctx, state, past.Source, object.Name(), overwritable))
-	switch {
-	case err != nil || current.Backup == nil:
+	if err != nil || current.Backup == nil {
 		return err
+	}
+	// An import below level 5 has recorded no cluster, and so may be any other's.
+	sameCluster := past.Cluster != "" && current.ImportedBy.GetCluster() == past.Cluster
+	switch {
 	case current.Unconfirmed:
 		return vault.Errorf(vault.Busy, "backup %s has that name, and is being committed or removed", current.ID())
 	case current.ID().SameOrigin(vault.BackupID(past.Origin)): // it is damaged, and this is its copy
 	case current.Follows(past):
-		if from := current.ImportedBy.GetCluster(); from != "" && from != past.Cluster && !past.Hidden {
-			return vault.Errorf(vault.Failed, "it would be overwritten by the object of that key from another cluster, "+
-				"backup %s: move that away first", current.ID())
+		if current.Imported != 0 && !sameCluster && !past.Hidden {
+			return vault.Errorf(vault.Failed, "it would be overwritten by an imported object of that key, backup %s, "+
+				"which is not known to be from the same cluster: move that away first", current.ID())
 		}
-	case past.Cluster == "" || current.ImportedBy.GetCluster() != past.Cluster || !current.IsArchived():
+	case !sameCluster || !current.IsArchived():
 		return vault.Errorf(vault.Failed,
 			"it would overwrite this cluster's object of that key, backup %s: move that away first", current.ID())
 	}

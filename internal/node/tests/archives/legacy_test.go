@@ -75,3 +75,20 @@ func TestKnownBug_AR2_AnArchiveFromBelowLevel5BringsAnErasedBackupBack(t *testin
 		knowntest.Expect(o.T, refusal != nil, "no archive brings back a redacted copy of an erased backup")
 	})
 }
+
+func TestTL4_AnImportHidesBehindNoObjectThatWasImportedBelowLevel5(t *testing.T) {
+	atLevel(t, vault.LineLevel, func(o office) {
+		dirs := map[string]string{}
+		for _, clinic := range []string{"older", "newer"} {
+			o.elsewhere(func(there office) {
+				there.withBucket().put("db.sql", clinic)
+				dirs[clinic], _ = there.written(clinic, false)
+			})
+		}
+		here := o.withBucket()
+		o.imported(dirs["newer"])
+		require.NoError(o, errOf(o.FinishUpgrade(o.Ctx)))
+		require.ErrorContains(o, errOf(o.tryImport(dirs["older"])), "move that away first")
+		require.Equal(o, "newer", here.get("db.sql"))
+	})
+}
