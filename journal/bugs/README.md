@@ -133,6 +133,7 @@ A state that says "known limit" is in [the promises](../../docs/promises.md#know
 | TS6 | [A hold or a lock on a damaged backup missed its only whole copy](TS6-hold-missed-a-damaged-backups-copy.md) | Fixed |
 | TL1 | [A failed dump was saved, since a library named pipefail](TL1-library-vouched-for-pipefail.md) | Fixed |
 | TL4 | [An import lost an object behind one that was imported before the upgrade](TL4-import-hid-behind-an-earlier-import.md) | Fixed |
+| TL5 | [A case closed over a folder whose date had a fraction of a second](TL5-case-closed-over-a-fraction.md) | Fixed |
 
 ## Found in 0.7.0
 

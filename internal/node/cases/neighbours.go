@@ -51,7 +51,8 @@ var (
 )
 
 // timeOfDay may have a fraction of a second and a zone.
-const timeOfDay = `(?:\D?[0-2]\d(?:\D?[0-5]\d){0,2}\d*(?:(?:[.,]\d+)?(?:[zZ]|[+-][01]\d:?(?:00|30|45)))?)?`
+const timeOfDay = `(?:\D?[0-2]\d(?:\D?[0-5]\d){0,2}\d*` +
+	`(?:[.,]\d+)?(?: ?(?:[zZ]|[+-][01]\d:?(?:00|30|45)))?)?`
 
 // numbering holds the numbers in a name that may be a person's.
 type numbering struct {
@@ -60,8 +61,8 @@ type numbering struct {
 	numbers []string
 	dated   bool
 	digits  int // of the longest
-	// worded says that the name has a letter, as "ward101" does. Its number may then be a place's as well as a person's.
-	worded bool
+	// bare says that the name has only digits. The number in any other, as in "ward101", may be a place's or a time's.
+	bare bool
 }
 
 func numberingOf(name string) numbering {
@@ -70,7 +71,7 @@ func numberingOf(name string) numbering {
 		n = numbersIn(name)
 		n.dated = n.digits > 0
 	}
-	n.worded = strings.ContainsFunc(name, unicode.IsLetter)
+	n.bare = strings.TrimFunc(name, unicode.IsDigit) == ""
 	return n
 }
 
@@ -115,7 +116,7 @@ func kinshipByNames(folder, other, last numbering) kinship {
 		}
 	}
 	switch {
-	case folder.isPersonal() && !folder.worded && last.digits < min(folder.digits, other.digits):
+	case folder.isPersonal() && folder.bare && last.digits < min(folder.digits, other.digits):
 		k.degree = stranger
 	case folder.dated && other.dated, last.isPersonal() && !folder.isPersonal() && !other.isPersonal():
 		k.degree = edition

@@ -62,6 +62,22 @@ func TestCH3_OnlyANameThatEverybodyHasNeedsNoRuling(t *testing.T) {
 	}
 }
 
+func TestTL5_AFractionOfASecondIsNobodysNumber(t *testing.T) {
+	for format, folders := range map[string]int{
+		"n/2027-01-08 03:00:00.123%03d/smith":    70,
+		"n/2027-01-08 03:00:00.%03d +0100/smith": 70,
+		"n/08.01.27 03.00.00.%03d/smith":         2,
+	} {
+		nodetest.InOffice(t, func(o nodetest.Office) {
+			paths := numbered(format, 100)[:folders]
+			c := newClinic(o, paths...)
+			c.backUp("s", "n")
+			o.Opened("DSR", c.at(paths[0]))
+			require.ErrorIs(o, answer(o, "DSR"), client.Failed, format)
+		})
+	}
+}
+
 func TestKnownBug_CH3_ACaseClosesOverAChangedCopyInANumberedFolder(t *testing.T) {
 	var closed bool
 	for format, folders := range map[string]int{"n/wards/1%02d/smith": 2, "n/snap%03d/smith": 70} {
