@@ -296,9 +296,7 @@ func (a *app) listCredentialsCommand() *cobra.Command {
 
 func (a *app) revokeCommand() *cobra.Command {
 	var recovery bool
-	options := client.RevokeOptions{EndedS3Key: func(name string) {
-		a.note("the S3 key %s, which that credential had issued, has ended too: give its clients a new one", human.Name(name))
-	}}
+	var options client.RevokeOptions
 	command := &cobra.Command{
 		Use: "revoke NAME|SERIAL", Short: "End one credential, or all with a name; their backups stay", Args: cobra.ExactArgs(1),
 		Long: `Ends one credential, or all with a name. Their backups stay. The S3 keys that they have
@@ -312,7 +310,7 @@ only suspended: once both sites are up, revoke it again for good, or resume it.`
 			if recovery {
 				return c.RevokeRecovery(ctx, match)
 			}
-			return c.RevokeWith(ctx, match, options)
+			return a.revokeAndNameKeys(ctx, c, match, options)
 		}, true),
 	}
 	// Gains a revocation of recovery credentials alone. Off, since it leaves the name's other credentials working. Turn it on when a
@@ -322,6 +320,22 @@ only suspended: once both sites are up, revoke it again for good, or resume it.`
 	// when you only replace a trusted person's credential. See journal/bugs/Z17-s3-key-outlives-its-issuer.md.
 	command.Flags().BoolVar(&options.KeepS3Keys, "keep-s3-keys", false, "let the S3 keys that they have issued go on working")
 	return command
+}
+
+func (a *app) revokeAndNameKeys(
+	ctx context.Context, c *client.Client, match string, options client.RevokeOptions,
+) ([]client.Credential, error) {
+	var keys []string
+	options.EndedS3Key = func(name string) { keys = append(keys, name) }
+	revoked, err := c.RevokeWith(ctx, match, options)
+	fate := "has ended too: give its clients a new one"
+	if client.KindOf(err) == client.OneSite {
+		fate = "is suspended with it"
+	}
+	for _, name := range keys {
+		a.note("the S3 key %s, which that credential had issued, %s", human.Name(name), fate)
+	}
+	return revoked, err
 }
 
 func (a *app) resumeCommand() *cobra.Command {

@@ -134,6 +134,7 @@ A state that says "known limit" is in [the promises](../../docs/promises.md#know
 | TL1 | [A failed dump was saved, since a library named pipefail](TL1-library-vouched-for-pipefail.md) | Fixed |
 | TL4 | [An import lost an object behind one that was imported before the upgrade](TL4-import-hid-behind-an-earlier-import.md) | Fixed |
 | TL5 | [A case closed over a folder whose date had a fraction of a second](TL5-case-closed-over-a-fraction.md) | Fixed |
+| TL6 | [A suspension stopped the S3 keys of a later credential of that name](TL6-suspension-stopped-later-keys.md) | Fixed |
 
 ## Found in 0.7.0
 

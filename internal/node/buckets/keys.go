@@ -88,6 +88,9 @@ func (s *service) issue(ctx context.Context, from *vault.Identity, request *requ
 	if s.Peers.Map().Level() >= vault.LineLevel {
 		key.IssuedBy, key.IssuerSerial = from.Name, from.Serial
 	}
+	if s.Peers.Map().Level() >= vault.ProofLevel {
+		key.IssuerMade = from.Made
+	}
 	plain, err := key.MarshalVT()
 	if err != nil {
 		return err

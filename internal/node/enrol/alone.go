@@ -77,11 +77,12 @@ func (s *Service) revokeAlone(ctx context.Context, request *requests.Request, as
 }
 
 // StopsS3Key reports whether a suspension of the credential that has issued a key stops that key too.
-// It goes by the issuer's name or serial, as does the revocation that removes the key once both sites are up.
+// A key from below level 5 does not say when its issuer was made, but is older than any suspension that stops keys.
 func StopsS3Key(state rsm.Reader, key *api.S3Key) bool {
-	return slices.ContainsFunc([]string{site.NameKey(key.IssuedBy), key.IssuerSerial}, func(issuer string) bool {
-		return revocationIn(records.Get(state, record.Suspension, []byte(issuer))).GetStopsS3Keys()
-	})
+	suspensionOf := func(issuer string) *site.Revocation {
+		return revocationIn(records.Get(state, record.Suspension, []byte(issuer)))
+	}
+	return covering(suspensionOf, key.IssuedBy, key.IssuerSerial, key.IssuerMade).GetStopsS3Keys()
 }
 
 // StopsAnyS3Key reports whether any suspension is of that kind.

@@ -249,8 +249,10 @@ type S3Key struct {
 	Buckets string `protobuf:"bytes,4,opt,name=buckets,proto3" json:"buckets,omitempty"`
 	Issued  int64  `protobuf:"varint,5,opt,name=issued,proto3" json:"issued,omitempty"`
 	// Level 4: the name and the serial of the credential that issued it.
-	IssuedBy      string `protobuf:"bytes,1513,opt,name=issued_by,json=issuedBy,proto3" json:"issued_by,omitempty"`
-	IssuerSerial  string `protobuf:"bytes,1514,opt,name=issuer_serial,json=issuerSerial,proto3" json:"issuer_serial,omitempty"`
+	IssuedBy     string `protobuf:"bytes,1513,opt,name=issued_by,json=issuedBy,proto3" json:"issued_by,omitempty"`
+	IssuerSerial string `protobuf:"bytes,1514,opt,name=issuer_serial,json=issuerSerial,proto3" json:"issuer_serial,omitempty"`
+	// Level 5: where that credential stands among the revocations of its name.
+	IssuerMade    int64 `protobuf:"varint,11600,opt,name=issuer_made,json=issuerMade,proto3" json:"issuer_made,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -332,6 +334,13 @@ func (x *S3Key) GetIssuerSerial() string {
 		return x.IssuerSerial
 	}
 	return ""
+}
+
+func (x *S3Key) GetIssuerMade() int64 {
+	if x != nil {
+		return x.IssuerMade
+	}
+	return 0
 }
 
 // BucketsRequest asks for what the caller may serve of some records.
@@ -611,7 +620,7 @@ const file_internal_protocol_api_buckets_proto_rawDesc = "" +
 	"Versioning\x12\t\n" +
 	"\x05NEVER\x10\x00\x12\r\n" +
 	"\tSUSPENDED\x10\x01\x12\v\n" +
-	"\aENABLED\x10\x02\"\xcf\x01\n" +
+	"\aENABLED\x10\x02\"\xf1\x01\n" +
 	"\x05S3Key\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -621,7 +630,9 @@ const file_internal_protocol_api_buckets_proto_rawDesc = "" +
 	"\abuckets\x18\x04 \x01(\tR\abuckets\x12\x16\n" +
 	"\x06issued\x18\x05 \x01(\x03R\x06issued\x12\x1c\n" +
 	"\tissued_by\x18\xe9\v \x01(\tR\bissuedBy\x12$\n" +
-	"\rissuer_serial\x18\xea\v \x01(\tR\fissuerSerial\"e\n" +
+	"\rissuer_serial\x18\xea\v \x01(\tR\fissuerSerial\x12 \n" +
+	"\vissuer_made\x18\xd0Z \x01(\x03R\n" +
+	"issuerMade\"e\n" +
 	"\x0eBucketsRequest\x12\x18\n" +
 	"\abuckets\x18\x01 \x03(\tR\abuckets\x12\x1f\n" +
 	"\vaccess_keys\x18\x02 \x03(\tR\n" +

@@ -57,6 +57,7 @@ func (m *S3Key) CloneVT() *S3Key {
 	r.Issued = m.Issued
 	r.IssuedBy = m.IssuedBy
 	r.IssuerSerial = m.IssuerSerial
+	r.IssuerMade = m.IssuerMade
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -275,6 +276,15 @@ func (m *S3Key) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IssuerMade != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IssuerMade))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd5
+		i--
+		dAtA[i] = 0x80
 	}
 	if len(m.IssuerSerial) > 0 {
 		i -= len(m.IssuerSerial)
@@ -651,6 +661,9 @@ func (m *S3Key) SizeVT() (n int) {
 	l = len(m.IssuerSerial)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IssuerMade != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.IssuerMade))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1202,6 +1215,25 @@ func (m *S3Key) UnmarshalVT(dAtA []byte) error {
 			}
 			m.IssuerSerial = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 11600:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IssuerMade", wireType)
+			}
+			m.IssuerMade = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IssuerMade |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2315,6 +2347,25 @@ func (m *S3Key) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.IssuerSerial = stringValue
 			iNdEx = postIndex
+		case 11600:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IssuerMade", wireType)
+			}
+			m.IssuerMade = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IssuerMade |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

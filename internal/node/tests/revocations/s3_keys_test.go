@@ -47,3 +47,27 @@ func TestZ17_OneSiteAloneStopsTheS3KeysOfWhomItSuspends(t *testing.T) {
 		require.Len(t, working("east"), 3)
 	})
 }
+
+func TestTL6_ASuspensionStopsNoKeyOfALaterCredentialOfThatName(t *testing.T) {
+	nodetest.WithSites(t, 1, func(t *testing.T, c nodetest.TwoSites) {
+		issue := func(name string) string {
+			key, err := c.Issue("bob", client.RoleAdmin)[nodetest.East].IssueS3Key(c.Ctx, name, "db-*")
+			require.NoError(t, err)
+			return key.AccessKey
+		}
+		old := issue("old")
+		c.StopSite(nodetest.West)
+		suspended, err := c.Client("east").RevokeWith(c.Ctx, "bob", client.RevokeOptions{})
+		require.ErrorIs(t, err, client.OneSite)
+		c.StartSite(nodetest.West)
+		time.Sleep(nodetest.SettleTime)
+		c.Must(c.Client("").RevokeWith(c.Ctx, suspended[0].Serial, client.RevokeOptions{KeepS3Keys: true}))
+
+		for key, works := range map[string]bool{old: false, issue("fresh"): true} {
+			time.Sleep(nodetest.SettleTime)
+			session, err := c.Client("").ObjectStore().Open(c.Ctx, key, "db-1")
+			require.NoError(t, err)
+			require.Equal(t, works, session != nil)
+		}
+	})
+}
