@@ -106,7 +106,7 @@ func (f *ArchiveFolder) Restore(ctx context.Context, prefix, dest string, option
 	if err := checkNoMarker(s); err != nil {
 		return e.ID(), Restored{}, err
 	}
-	if err := s.Omit(options.Exclude, nil, options.readFor(dest).overwritten); err != nil {
+	if err := s.Omit(options.Exclude, nil, options.readFor(dest).overwritten, options.Paths); err != nil {
 		return e.ID(), Restored{}, err
 	}
 	if options.Opened != nil {

@@ -13,7 +13,7 @@ import (
 // omit has a snapshot leave out what the options ask. If the cases' paths cannot be had, it fails rather than bring them back.
 func (c *Client) omit(ctx context.Context, s *snapshot.Snapshot, options ReadOptions) error {
 	if !options.WithoutCases {
-		return s.Omit(options.Exclude, nil, options.overwritten)
+		return s.Omit(options.Exclude, nil, options.overwritten, options.Paths)
 	}
 	request := &api.CasesInRequest{Backup: s.Backup.Id, Paths: cleanPaths(options.Paths), Places: true}
 	reply, err := api.CasesIn.Call(ctx, c.routeTo(s.ID()).With(remote.Query), request)
@@ -33,7 +33,8 @@ func (c *Client) omit(ctx context.Context, s *snapshot.Snapshot, options ReadOpt
 	for _, place := range reply.Places {
 		places = append(places, string(place))
 	}
-	if err := s.Omit(options.Exclude, places, options.overwritten); err != nil || options.LeftOut == nil {
+	err = s.Omit(options.Exclude, places, options.overwritten, options.Paths)
+	if err != nil || options.LeftOut == nil {
 		return err
 	}
 	selection, err := s.Select(options.Paths...)

@@ -21,6 +21,6 @@ A symlink on the way must outlast the rollback, or the same command would delete
 | Keep a symlink that differs | `current` would stay on the bad release, with exit 0. |
 | Look for symlinks under `**` | `--exclude a/b` would read the whole machine to roll back one folder of `/`. |
 
-**Cost.** A list of excludes for a whole machine is refused in a rollback of one folder. An exclude that spells out a symlink's name also spares what that leads to. A pattern such as `current/uploads` follows a symlink only from the destination's top, and one that only the backup has is not followed.
+**Cost.** A list of excludes for a whole machine is refused in a rollback of one folder. An exclude that spells out a symlink's name also spares what that leads to. A pattern such as `current/uploads` follows a symlink only from the destination's top. [TL2](TL2-new-symlink-stopped-a-rollback.md) and [TL3](TL3-rollback-destroyed-excluded-files.md) say which symlinks are believed.
 
 **Tests.** `TestTR2_*` in `internal/client/restore`. One row of `TestTR2_ARollbackPlacesAnAbsoluteExcludeOrRefusesIt` expected a wildcard over a symlink to be refused. It now expects the files to be spared and the rest rolled back.

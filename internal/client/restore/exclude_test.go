@@ -224,7 +224,9 @@ func liveApp(t *testing.T, g *gateways, top, release string) (id vault.BackupID,
 	})
 	id = g.saveUnder(folder("", 0o755), tree.Entry{Path: "current", Kind: tree.Symlink, Target: "rel/5"},
 		folder("rel", 0o755), folder("rel/5", 0o755), g.file("rel/5/code", []byte("saved")),
-		folder("rel/5/up", 0o755), g.file("rel/5/up/a", []byte("saved")))
+		folder("rel/5/up", 0o755), g.file("rel/5/up/a", []byte("saved")),
+		tree.Entry{Path: "later", Kind: tree.Symlink, Target: "../app/./current"},
+		tree.Entry{Path: "uploads", Kind: tree.Symlink, Target: "current/up"})
 	base = t.TempDir()
 	write(t, base+"/app/rel/"+release, map[string]string{"code": "live", "up/a": "live", "up/new": "live"})
 	for link, target := range map[string]string{

@@ -14,13 +14,12 @@ import (
 type Omission struct {
 	patterns *source.Exclusions
 	places   Selection
-	links    map[string]bool // in the destination: see linksToSpare
 	name     string
 }
 
 // Omit has every reader pass over what some patterns exclude, and over some places in the tree. It comes before any
-// reading. overwritten is the folder that a restore is to overwrite, or "".
-func (s *Snapshot) Omit(exclude, places []string, overwritten string) error {
+// reading. overwritten is the folder that a restore is to overwrite, or "", and paths are what it restores there.
+func (s *Snapshot) Omit(exclude, places []string, overwritten string, paths []string) error {
 	if len(exclude)+len(places) == 0 {
 		return nil
 	}
@@ -28,15 +27,17 @@ func (s *Snapshot) Omit(exclude, places []string, overwritten string) error {
 	if err != nil {
 		return s.Finish(err)
 	}
-	patterns, err := source.NewExclusions(exclude, layout, overwritten)
-	if err != nil {
-		return err
+	rollback := source.Rollback{Folder: overwritten, Tree: s.reader}
+	if overwritten != "" {
+		if rollback.Selection, err = s.Select(paths...); err != nil {
+			rollback.Selection = Selection{""} // the restore meets that error again
+		}
 	}
-	links, err := s.linksToSpare(patterns)
-	if err != nil {
-		return err
+	patterns, err := source.NewExclusions(exclude, layout, rollback)
+	if err != nil || s.ctx.Err() != nil {
+		return s.Finish(err)
 	}
-	o := &Omission{patterns: patterns, links: links}
+	o := &Omission{patterns: patterns}
 	for _, place := range slices.SortedFunc(slices.Values(places), tree.Compare) {
 		if !o.places.Contains(place) {
 			o.places = append(o.places, place)
@@ -44,28 +45,6 @@ func (s *Snapshot) Omit(exclude, places []string, overwritten string) error {
 	}
 	o.name, s.Omitted = fmt.Sprintf("%q %q", patterns, o.places), o
 	return nil
-}
-
-// linksToSpare returns the symlinks that excludes pass through and that the backup lacks, which are not to be deleted.
-// It refuses a rollback that would replace one.
-func (s *Snapshot) linksToSpare(patterns *source.Exclusions) (map[string]bool, error) {
-	links, reader := map[string]bool{}, s.reader()
-	for _, link := range patterns.Passages {
-		if patterns.Excludes(link.Path, false) {
-			continue
-		}
-		switch e, err := reader.Lookup(link.Path); {
-		case vault.KindOf(err) == vault.NotFound && s.ctx.Err() == nil || vault.KindOf(err) == vault.Damaged:
-			links[link.Path] = true
-		case err != nil:
-			return nil, s.Finish(err)
-		case e.Kind != tree.Symlink || e.Target != link.Target:
-			return nil, vault.Errorf(vault.Invalid, "nothing was restored, since the exclude %.200q passes through the "+
-				"symlink %q, which differs in the backup: exclude the real path %q, or that symlink too",
-				link.Exclude, link.Path, link.Real)
-		}
-	}
-	return links, nil
 }
 
 // String differs between omissions that were asked for in different words.
@@ -78,7 +57,7 @@ func (o *Omission) String() string {
 
 // Has reports whether a path is left out, by itself or with a folder above it.
 func (o *Omission) Has(path string, isFolder bool) bool {
-	return o != nil && path != "" && (o.patterns.Excludes(path, isFolder) || o.places.Contains(path) || o.links[path])
+	return o != nil && path != "" && (o.patterns.Excludes(path, isFolder) || o.places.Contains(path))
 }
 
 func (o *Omission) hasEntry(e *tree.Entry) bool { return o.Has(e.Path, e.Kind == tree.Dir) }

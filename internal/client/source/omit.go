@@ -1,12 +1,12 @@
 package source
 
 import (
+	"cmp"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
-	"github.com/lockvault/lockvault/internal/formats/tree"
 	"github.com/lockvault/lockvault/internal/protocol/api"
 )
 
@@ -16,32 +16,34 @@ import (
 // An absolute one is a path on the source, and also in the folder that is overwritten. If it can match in neither, the
 // rollback is refused. In a backup of Windows it may have either slash, and letters of either case.
 type Exclusions struct {
-	// Passages must stay as they are, for the patterns to keep their meaning.
-	Passages []Passage
-
 	top      string
 	spell    func(string) string
-	patterns Patterns
+	patterns patternIndex
+	// links are the symlinks that excludes pass through and that the backup lacks. Without them, the same command
+	// would delete the files when it is repeated.
+	links map[string]bool
 	// typed and matched have an element for each of the patterns. A text may have made several of those.
 	typed   []string
 	matched []atomic.Bool
 }
 
-// NewExclusions takes the folder that the restore overwrites, or "". It refuses a malformed pattern as vault.Invalid,
-// and so one that would leave that folder unprotected.
-func NewExclusions(texts []string, of api.Layout, overwritten string) (*Exclusions, error) {
-	x := &Exclusions{spell: func(text string) string { return text }}
+// NewExclusions takes a rollback, which has no folder in any other restore. It refuses a malformed pattern as
+// vault.Invalid, and so one whose meaning in that folder is in doubt.
+func NewExclusions(texts []string, of api.Layout, rollback Rollback) (*Exclusions, error) {
+	x := &Exclusions{spell: func(text string) string { return text }, links: map[string]bool{}}
 	if of.Windows {
 		x.spell = fold
 	}
 	x.top = x.spell(of.TopPath())
 	var dest *destination
-	if overwritten != "" && len(texts) > 0 {
+	if rollback.Folder != "" && len(texts) > 0 {
 		var err error
-		if dest, err = newDestination(overwritten); err != nil {
+		if dest, err = newDestination(rollback, of.Windows); err != nil {
 			return nil, err
 		}
 	}
+	var believed patternIndex
+	var doubted []meaning
 	for _, typed := range texts {
 		text := filepath.ToSlash(typed)
 		if of.Windows {
@@ -51,16 +53,25 @@ func NewExclusions(texts []string, of api.Layout, overwritten string) (*Exclusio
 		if err != nil {
 			return nil, err
 		}
-		for _, reading := range readings {
-			p, ok := parsePattern(reading)
+		for _, r := range readings {
+			p, ok := parsePattern(r.text)
 			if !ok {
 				return nil, errMalformed(typed)
 			}
-			x.patterns.list, x.typed = append(x.patterns.list, p), append(x.typed, typed)
+			x.patterns.add(p)
+			if x.typed = append(x.typed, typed); r.dispute == nil {
+				believed.add(p)
+			} else {
+				doubted = append(doubted, r)
+			}
 		}
 	}
 	x.matched = make([]atomic.Bool, len(x.typed))
-	return x, nil
+	if dest == nil {
+		return x, nil
+	}
+	refusal := x.settleDisputes(dest, &believed, doubted)
+	return x, cmp.Or(dest.saved.err, refusal)
 }
 
 func errMalformed(text string) error {
@@ -89,19 +100,17 @@ func (x *Exclusions) Excludes(path string, isFolder bool) bool {
 	if len(x.patterns.list) == 0 || path == "" {
 		return false
 	}
-	for path = x.spell(path); path != ""; isFolder = true {
-		if x.patterns.excludes(x.top, path, isFolder) {
-			x.noteMatches(path)
-			return true
-		}
-		path, _ = tree.Split(path)
+	excluded := x.patterns.excluded(x.top, x.spell(path), isFolder)
+	if excluded != "" {
+		x.noteMatches(excluded)
 	}
-	return false
+	return excluded != "" || x.links[path]
 }
 
 func (x *Exclusions) noteMatches(path string) {
 	of := subjectsOf(x.top, path)
-	for i := range x.patterns.list {
+	_, near := x.patterns.near(path)
+	for _, i := range near {
 		if !x.matched[i].Load() && x.patterns.list[i].matches(&of) {
 			x.matched[i].Store(true)
 		}

@@ -1,6 +1,7 @@
 package source
 
 import (
+	"maps"
 	"path"
 	"path/filepath"
 	"slices"
@@ -12,24 +13,38 @@ import (
 )
 
 // A rollback spares a file if an exclude names it on this machine by any route. So the pattern is followed through
-// symlinks (see trail), and each of its spellings is matched against every path at which the destination shows.
+// symlinks of this machine (see trail) and of the backup, and each of its spellings is matched against every path at
+// which the destination shows.
+
+// Rollback is a restore that overwrites a folder.
+type Rollback struct {
+	Folder string
+	// Selection has the paths that are restored, and Tree opens the backup's entries.
+	Selection []string
+	Tree      func() *tree.Reader
+}
 
 // destination is the folder that a restore overwrites. Its paths have forward slashes.
 type destination struct {
 	typed, real string
 	views       []view
+	selection   []string
+	saved       *savedTree
+	// disputes are those through which an exclude reaches something that exists.
+	disputes []*dispute
 }
 
 // view is an absolute path that shows a place in the destination. The place "" is its top.
 type view struct{ way, place string }
 
-func newDestination(typed string) (*destination, error) {
-	absolute, err := filepath.Abs(typed)
+func newDestination(r Rollback, windows bool) (*destination, error) {
+	absolute, err := filepath.Abs(r.Folder)
 	if err != nil {
 		return nil, err
 	}
 	absolute = filepath.ToSlash(absolute)
-	d := &destination{typed: typed, real: resolved(absolute)}
+	d := &destination{typed: r.Folder, real: resolved(absolute), selection: r.Selection}
+	d.saved = &savedTree{open: r.Tree, reader: r.Tree(), windows: windows}
 	d.views = []view{{way: absolute}, {way: d.real}}
 	for _, alias := range mount.Aliases(d.real) {
 		place := namesOf(alias.Shown)[len(namesOf(d.real)):]
@@ -38,81 +53,165 @@ func newDestination(typed string) (*destination, error) {
 	return d, nil
 }
 
+// placesOf returns the paths from the top at which the destination shows an absolute one. The top is not among them.
+func (d *destination) placesOf(absolute string) (places []string) {
+	names := namesOf(absolute)
+	for _, v := range d.views {
+		if way := namesOf(v.way); len(names) > len(way) && slices.Equal(names[:len(way)], way) {
+			places = append(places, path.Join(v.place, path.Join(names[len(way):]...)))
+		}
+	}
+	return slices.Compact(places)
+}
+
+func (d *destination) restoresPartOf(place string) bool {
+	overlaps := func(selected string) bool { return tree.Within(place, selected) || tree.Within(selected, place) }
+	return slices.ContainsFunc(d.selection, overlaps)
+}
+
+// liesIn reports whether the destination's top shows at or under an absolute path.
+func (d *destination) liesIn(folder string) bool {
+	isTopInside := func(v view) bool { return v.place == "" && tree.Within(v.way, folder) }
+	return folder == path.Dir(folder) || slices.ContainsFunc(d.views, isTopInside)
+}
+
+// meaning is a pattern that an exclude stands for, and the dispute that it rests on, if any.
+type meaning struct {
+	text    string
+	dispute *dispute
+}
+
 // readingsOf returns a pattern, and those from the backup's top that it stands for in dest, which may be nil.
-func (x *Exclusions) readingsOf(text, typed string, dest *destination) ([]string, error) {
+func (x *Exclusions) readingsOf(text, typed string, dest *destination) ([]meaning, error) {
 	p, ok := parsePattern(text)
 	if !ok {
 		return nil, errMalformed(typed)
 	}
-	readings := []string{x.spell(text)}
-	if p.subject == ofName || dest == nil {
+	readings := []meaning{{text: x.spell(text)}}
+	if dest == nil {
 		return readings, nil
 	}
-	t, fromTop := newTrail(dest.real, !p.keep), []string{p.glob}
-	if p.subject == ofAbsolutePath {
-		fromTop = restsBelow(namesOf(x.spell(p.glob)), namesOf(x.top))
-		t.followAbsolute(p.glob)
+	routes, err := x.routesOf(p, typed, dest)
+	if err != nil {
+		return nil, err
 	}
-	for _, glob := range fromTop {
-		t.followInside(glob)
+	for _, r := range routes {
+		texts := x.mountsMatching(dest, p, r.glob)
+		if p.subject != ofName {
+			for _, glob := range x.globsInside(dest, r.glob) {
+				texts = append(texts, p.fromTop(glob, p.foldersOnly))
+			}
+		}
+		found := dest.firstDispute(r.links, typed)
+		for _, text := range texts {
+			readings = append(readings, meaning{text, found})
+		}
 	}
-	var inside []string
-	for _, glob := range t.spellings {
-		inside = append(inside, x.globsInside(dest, glob)...)
-	}
-	if len(inside)+len(fromTop) == 0 && !p.keep {
+	if len(readings) == 1 && p.subject != ofName && !p.keep {
 		return nil, vault.Errorf(vault.Invalid, "nothing was restored, since the exclude %.200q names nothing inside %q, "+
 			`nor inside the backup's top %q: drop it, or give the path from the destination, as in "./uploads"`,
 			typed, dest.typed, x.top+"/")
 	}
-	if !p.keep {
-		x.notePassages(dest, typed, t.passed)
-	}
-	for _, glob := range slices.Compact(slices.Sorted(slices.Values(inside))) {
-		if glob = "./" + glob; p.foldersOnly {
-			glob += "/"
+	return withoutRepeats(readings), nil
+}
+
+// withoutRepeats keeps one of each text, and one that rests on no dispute if there is any.
+func withoutRepeats(all []meaning) []meaning {
+	byText := map[string]meaning{}
+	for _, r := range all {
+		if _, seen := byText[r.text]; !seen || r.dispute == nil {
+			byText[r.text] = r
 		}
-		if p.keep {
-			glob = "!" + glob
-		}
-		readings = append(readings, glob)
 	}
-	return readings, nil
+	return slices.SortedFunc(maps.Values(byText), func(a, b meaning) int { return strings.Compare(a.text, b.text) })
+}
+
+// fromTop returns the text of a pattern with the same effect on what a glob from the top matches.
+func (p *pattern) fromTop(glob string, foldersOnly bool) string {
+	if glob = "./" + glob; foldersOnly {
+		glob += "/"
+	}
+	if p.keep {
+		return "!" + glob
+	}
+	return glob
+}
+
+// routesOf returns the absolute globs that a pattern stands for on this machine, and notes the disputes on the way.
+func (x *Exclusions) routesOf(p pattern, typed string, dest *destination) ([]route, error) {
+	if p.subject == ofName {
+		return []route{{glob: path.Join(escape(dest.real), "**", p.glob)}}, nil
+	}
+	globs, ok := expandBraces(p.glob)
+	if !ok {
+		return nil, vault.Errorf(vault.Invalid, "nothing was restored, since the braces of the exclude %.200q "+
+			"stand for over %d paths: use a wildcard", typed, maxExpansions)
+	}
+	t := newTrail(dest.real, !p.keep)
+	for _, glob := range globs {
+		switch {
+		case glob == "" || glob != "/" && strings.HasSuffix(glob, "/"): // an empty last name matches nothing
+		case p.subject == ofAbsolutePath:
+			t.followAbsolute(glob)
+			for _, rest := range restsBelow(namesOf(x.spell(glob)), namesOf(x.top)) {
+				t.followInside(route{glob: rest})
+			}
+		default:
+			t.followInside(route{glob: glob})
+		}
+	}
+	x.followSavedLinks(t, dest)
+	for _, link := range t.passed {
+		if found := dest.disputeOver(link, typed); found != nil && !p.keep {
+			dest.disputes = append(dest.disputes, found)
+		}
+	}
+	return t.spellings, nil
+}
+
+// followSavedLinks extends a trail by the backup's symlinks, where those of this machine have not led the same way.
+func (x *Exclusions) followSavedLinks(t *trail, dest *destination) {
+	var inside []route
+	believed := map[string]bool{}
+	for _, r := range t.spellings {
+		isBelieved := dest.firstDispute(r.links, "") == nil
+		for _, glob := range x.globsInside(dest, r.glob) {
+			if !believed[glob] {
+				believed[glob], inside = isBelieved, append(inside, route{glob, r.links})
+			}
+		}
+	}
+	for _, r := range inside {
+		for _, glob := range x.throughSavedLinks(dest.saved, r.glob, t.followsLast) {
+			if !believed[glob] {
+				t.followInside(route{glob, r.links})
+			}
+		}
+	}
 }
 
 // globsInside returns the globs from the destination's top that match what an absolute one does, by any of its views.
 func (x *Exclusions) globsInside(dest *destination, glob string) (globs []string) {
-	glob = x.spell(glob)
+	names := namesOf(x.spell(glob))
 	for _, v := range dest.views {
-		way, place := x.spell(v.way), escape(x.spell(v.place))
-		for _, rest := range restsBelow(namesOf(glob), namesOf(way)) {
-			globs = append(globs, path.Join(place, rest))
-		}
-		if _, spelledOut := literal(path.Base(glob)); spelledOut && place != "" && tree.MatchGlob(glob, way) {
-			globs = append(globs, place)
+		for _, rest := range restsBelow(names, namesOf(x.spell(v.way))) {
+			globs = append(globs, path.Join(escape(x.spell(v.place)), rest))
 		}
 	}
 	return globs
 }
 
-// Passage is a symlink in the destination through which an exclude reaches files. If a rollback changed it, the same
-// command would no longer spare them when it is repeated.
-type Passage struct {
-	// Path is from the destination's top. Real is what the exclude reaches there, as an absolute path.
-	Path, Target, Exclude, Real string
-}
-
-func (x *Exclusions) notePassages(dest *destination, typed string, passed []Passage) {
-	for _, link := range passed {
-		for _, v := range dest.views {
-			way, names := namesOf(v.way), namesOf(link.Path)
-			if len(names) > len(way) && slices.Equal(names[:len(way)], way) {
-				inside := link
-				inside.Path, inside.Exclude = path.Join(v.place, path.Join(names[len(way):]...)), typed
-				x.Passages = append(x.Passages, inside)
+// mountsMatching returns patterns for the places in the destination that a mount shows at or under what an absolute
+// glob matches. A folder that holds the whole destination does not count, and "!" takes back only the mount itself.
+func (x *Exclusions) mountsMatching(dest *destination, p pattern, glob string) (texts []string) {
+	for _, v := range dest.views {
+		for way := v.way; v.place != "" && !dest.liesIn(way) && (way == v.way || !p.keep); way = path.Dir(way) {
+			if tree.MatchGlob(x.spell(glob), x.spell(way)) {
+				texts = append(texts, p.fromTop(escape(x.spell(v.place)), p.foldersOnly && way == v.way))
 			}
 		}
 	}
+	return texts
 }
 
 // resolved follows the symlinks in as much of a path as exists. Both have forward slashes.

@@ -21,16 +21,22 @@ type trail struct {
 	destInfo    os.FileInfo // nil if it is not there
 	followsLast bool
 	// spellings are absolute globs, each for all or a part of what the followed ones match.
-	spellings []string
+	spellings []route
 	// passed are the symlinks on the way to something that exists, by their absolute paths.
-	passed []Passage
+	passed []crossing
+}
+
+// route is a glob, with the symlinks that have led to it.
+type route struct {
+	glob  string
+	links []crossing
 }
 
 // step is a point on a trail: a real path, the names of the glob that are left, and the symlinks so far.
 type step struct {
 	at    string
 	names []string
-	links []Passage
+	links []crossing
 }
 
 func newTrail(dest string, followsLast bool) *trail {
@@ -40,13 +46,13 @@ func newTrail(dest string, followsLast bool) *trail {
 
 func (t *trail) followAbsolute(glob string) {
 	root, names := splitRoot(glob)
-	t.spellings = append(t.spellings, glob)
+	t.spellings = append(t.spellings, route{glob: glob})
 	t.follow(step{at: root, names: names})
 }
 
-func (t *trail) followInside(glob string) {
-	t.spellings = append(t.spellings, path.Join(escape(t.dest), glob))
-	t.follow(step{at: t.dest, names: namesOf(glob)})
+func (t *trail) followInside(r route) {
+	t.spellings = append(t.spellings, route{path.Join(escape(t.dest), r.glob), r.links})
+	t.follow(step{t.dest, namesOf(r.glob), r.links})
 }
 
 // jump goes on from a point that was reached by another way than its path, and notes that spelling.
@@ -57,7 +63,7 @@ func (t *trail) jump(s step) {
 		t.jump(s)
 		return
 	}
-	t.spellings = append(t.spellings, path.Join(escape(s.at), path.Join(s.names...)))
+	t.spellings = append(t.spellings, route{path.Join(escape(s.at), path.Join(s.names...)), s.links})
 	t.follow(s)
 }
 
@@ -68,21 +74,28 @@ func (t *trail) follow(s step) {
 	}
 	glob, rest := s.names[0], s.names[1:]
 	if glob == "**" {
+		if info, err := os.Stat(s.at); err == nil && info.IsDir() { // anything may lie deeper
+			t.arrive(s)
+		}
 		t.follow(step{s.at, rest, s.links})
 		return
 	}
 	name, spelledOut := literal(glob)
-	switch {
-	case len(rest) == 0 && (!spelledOut || !t.followsLast):
-		t.arrive(s)
-	case spelledOut:
+	if spelledOut && (len(rest) > 0 || t.followsLast) {
 		t.enter(step{path.Join(s.at, name), rest, s.links})
-	default:
-		entries, _ := os.ReadDir(s.at) // the pattern's text still holds for what cannot be read
-		for _, entry := range entries {
-			if !entry.Type().IsRegular() && tree.MatchGlob(glob, entry.Name()) {
-				t.enter(step{path.Join(s.at, entry.Name()), rest, s.links})
-			}
+		return
+	}
+	entries, err := os.ReadDir(s.at)
+	if os.IsPermission(err) { // the pattern's text still holds for what cannot be read
+		t.arrive(s)
+	}
+	for _, entry := range entries {
+		switch next := (step{path.Join(s.at, entry.Name()), rest, s.links}); {
+		case !tree.MatchGlob(glob, entry.Name()):
+		case len(rest) == 0:
+			t.arrive(next)
+		case !entry.Type().IsRegular():
+			t.enter(next)
 		}
 	}
 }
@@ -100,7 +113,7 @@ func (t *trail) enter(s step) {
 		if filepath.IsAbs(target) {
 			from, names = splitRoot(escape(filepath.ToSlash(target)))
 		}
-		link := Passage{Path: s.at, Target: target}
+		link := crossing{path: s.at, target: target}
 		t.jump(step{from, slices.Concat(names, s.names), append(slices.Clip(s.links), link)})
 	case err == nil:
 	case s.at != t.dest && os.SameFile(info, t.destInfo): // as by a short name, or in other case
@@ -112,7 +125,7 @@ func (t *trail) enter(s step) {
 
 func (t *trail) arrive(s step) {
 	for _, link := range s.links {
-		link.Real = path.Join(s.at, path.Join(s.names...))
+		link.real = s.at
 		t.passed = append(t.passed, link)
 	}
 }
