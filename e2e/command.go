@@ -142,6 +142,10 @@ type Result struct {
 	Stdout, Stderr string
 }
 
+// OutputDelay is how long a command's output is read after it has ended. What is unread by then is dropped,
+// so it must outlast any stall of the test's own process.
+const OutputDelay = 15 * time.Second
+
 // Command returns a command that has not been started, and that ends with the test.
 func (u *User) Command(args ...string) *exec.Cmd {
 	ctx, cancel := context.WithTimeout(u.T.Context(), u.patience)
@@ -150,7 +154,7 @@ func (u *User) Command(args ...string) *exec.Cmd {
 	command.Env = append(os.Environ(), "LOCKVAULT_CONFIG="+u.Config, "XDG_CACHE_HOME="+u.Cache, "XDG_STATE_HOME="+u.Cache)
 	command.Env = append(command.Env, "LOCKVAULT_TRUST_PIPE=1") // the test is the writer
 	command.Env = append(command.Env, u.Env...)
-	command.WaitDelay = time.Second
+	command.WaitDelay = OutputDelay
 	return command
 }
 

@@ -54,3 +54,7 @@ Nor can Wine then open that file to clear the mark, so without root `TestOnWindo
 | 13980980e | The `stalls` and `storage` packages together, on two cores, without root | Passed, in nine minutes |
 
 No test failed by chance in these. They are not three shuffled passes in a row, and the whole suite has not run on two cores.
+
+## Output that was dropped
+
+With the machine's load at 400, `case show --json` once seemed to exit 0 and print nothing. The command has no such path. By reading, the cause is the harness: it closed a command's pipes a second after its exit, whether or not its own goroutine had run and read them. It now allows 15 s. No assertion changed.

@@ -53,7 +53,7 @@ func TestF227_ResticsRecipeWorksUnderAHoldAndWithASiteAway(t *testing.T) {
 		defer cancel()
 		command := exec.CommandContext(ctx, "sh", "-ec", recipes[""][0]+script)
 		command.Dir, command.Env = home, []string{"PATH=" + os.Getenv("PATH"), "HOME=" + home}
-		command.WaitDelay = time.Second
+		command.WaitDelay = e2e.OutputDelay
 		output, err := command.CombinedOutput()
 		require.NoError(t, err, "%s", output)
 	}
