@@ -133,7 +133,7 @@ A state that says "known limit" is in [the promises](../../docs/promises.md#know
 | TS6 | [A hold or a lock on a damaged backup missed its only whole copy](TS6-hold-missed-a-damaged-backups-copy.md) | Fixed |
 | TL1 | [A failed dump was saved, since a library named pipefail](TL1-library-vouched-for-pipefail.md) | Fixed |
 | TL2 | [A new symlink took other folders out of a rollback](TL2-new-symlink-stopped-a-rollback.md) | Fixed |
-| TL3 | [A rollback destroyed excluded files behind a lost symlink, a bind mount or braces](TL3-rollback-destroyed-excluded-files.md) | Fixed |
+| TL3 | [A rollback destroyed excluded files behind a lost symlink, a bind mount or braces](TL3-rollback-destroyed-excluded-files.md) | Fixed in part |
 | TL4 | [An import lost an object behind one that was imported before the upgrade](TL4-import-hid-behind-an-earlier-import.md) | Fixed |
 | TL5 | [A case closed over a folder whose date had a fraction of a second](TL5-case-closed-over-a-fraction.md) | Fixed |
 | TL6 | [A suspension stopped the S3 keys of a later credential of that name](TL6-suspension-stopped-later-keys.md) | Fixed |

@@ -12,4 +12,6 @@ Fixed in 0.9.0. Released in 0.8.0, and left by the fix of TR2.
 
 **Cost.** A rollback refuses braces that stand for over 4,096 paths. A symlink that only lies inside an excluded folder is kept, but what it leads to is rolled back.
 
+**Still open.** A relative pattern such as `pub/up` follows a symlink only from the top, since to find a deeper one would read the whole destination. `TestKnownBug_TL3_*` shows it.
+
 **Tests.** `TestTL3_*` in `internal/client/restore`. The one for bind mounts needs the right to mount.

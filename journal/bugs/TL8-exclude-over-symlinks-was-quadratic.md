@@ -8,7 +8,7 @@ Fixed in 0.9.0. Made by the fix of TR2, and never released.
 
 **Cause.** Each symlink added a pattern, and each path was tried against all of them.
 
-**Fix.** Patterns are filed under the path that they start with (`source/patternindex.go`). A set of literal paths would not have helped `nm/*/*.log`.
+**Fix.** Patterns are filed under the path that they start with (`source/patternindex.go`). A set of literal paths would not have helped `nm/*/*.log`. That alone left 24 s against 7 s without the exclude, on a busy machine, since each link read the entry of its folder again. With those entries remembered it took 5 s against 4 s.
 
 **Cost.** A path costs a look in a map for each folder above it.
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/lockvault/lockvault/client"
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/tools/knowntest"
 )
 
 // rollBackApp rolls a liveApp back with an exclude in which @ stands for base.
@@ -104,4 +105,13 @@ func TestTL7_ASymlinkThatDecidesNothingIsRolledBack(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "current/up", target)
 	require.Equal(t, map[string]string{"a.log": "live"}, contents(t, base+"/app/rel/6"))
+}
+
+func TestKnownBug_TL3_ARelativeExcludeFollowsNoSymlinkBelowTheTop(t *testing.T) {
+	g := newGateways(t)
+	id, base := liveApp(t, g, "/srv", "5")
+	relink(t, base+"/app/rel/pub", "5")
+	_ = rollBackApp(t, g, id, base, "pub/up") // a refusal would do
+	spared := contents(t, base+"/app/rel/5/up")["new"] == "live"
+	knowntest.Expect(t, spared, "a rollback spares what a relative exclude reaches through a symlink at any depth")
 }

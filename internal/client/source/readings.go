@@ -44,7 +44,7 @@ func newDestination(r Rollback, windows bool) (*destination, error) {
 	}
 	absolute = filepath.ToSlash(absolute)
 	d := &destination{typed: r.Folder, real: resolved(absolute), selection: r.Selection}
-	d.saved = &savedTree{open: r.Tree, reader: r.Tree(), windows: windows}
+	d.saved = &savedTree{open: r.Tree, reader: r.Tree(), windows: windows, known: map[string]*tree.Entry{}}
 	d.views = []view{{way: absolute}, {way: d.real}}
 	for _, alias := range mount.Aliases(d.real) {
 		place := namesOf(alias.Shown)[len(namesOf(d.real)):]

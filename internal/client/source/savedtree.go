@@ -16,7 +16,9 @@ type savedTree struct {
 	open    func() *tree.Reader
 	reader  *tree.Reader
 	windows bool
-	err     error // the first that was no absence
+	// known saves a reading of the same folder's entry for each of the symlinks that lead into it.
+	known map[string]*tree.Entry
+	err   error // the first that was no absence
 }
 
 func (s *savedTree) note(err error) {
@@ -31,6 +33,18 @@ func (s *savedTree) note(err error) {
 
 // lookup returns nil for a path that the backup lacks.
 func (s *savedTree) lookup(place string) *tree.Entry {
+	e, isKnown := s.known[place]
+	if !isKnown {
+		if e = s.seek(place); e != nil {
+			e = &tree.Entry{Path: e.Path, Kind: e.Kind, Target: e.Target} // which holds on to no leaf
+		}
+		s.known[place] = e
+	}
+	return e
+}
+
+// seek is lookup that leaves the reader after the entry.
+func (s *savedTree) seek(place string) *tree.Entry {
 	spellings := []string{place}
 	if s.windows && place != "" {
 		others, err := s.reader.Spellings(place, true)
@@ -50,7 +64,7 @@ func (s *savedTree) lookup(place string) *tree.Entry {
 // Its user asks nothing else meanwhile.
 func (s *savedTree) under(place string, deep bool) iter.Seq[*tree.Entry] {
 	return func(yield func(*tree.Entry) bool) {
-		top := s.lookup(place)
+		top := s.seek(place)
 		for e := top; e != nil && tree.Within(e.Path, top.Path) && yield(e); {
 			if !deep && e != top && e.Kind == tree.Dir {
 				_ = s.reader.SkipTo(tree.After(e.Path)) // Next repeats its error
