@@ -213,7 +213,7 @@ func TestALineageIsBoundedAndStillCoversItsAncestors(t *testing.T) {
 
 // A field that merge does not know would be dropped when histories meet.
 func TestMergeKnowsEveryFieldOfTheMap(t *testing.T) {
-	for count, m := range map[int]proto.Message{15: new(site.Map), 3: new(site.Credentials), 6: new(site.Revocation)} {
+	for count, m := range map[int]proto.Message{15: new(site.Map), 3: new(site.Credentials), 7: new(site.Revocation)} {
 		require.Equal(t, count, m.ProtoReflect().Descriptor().Fields().Len(), "give the new field of %T a rule in merge.go", m)
 	}
 }
@@ -222,6 +222,13 @@ func TestR26_MergedRevocationsKeepEachSitesFirstDate(t *testing.T) {
 	a, b := &site.Revocation{MadeAlone: map[uint32]int64{0: 7}}, &site.Revocation{MadeAlone: map[uint32]int64{0: 9, 1: 8}}
 	require.Equal(t, map[uint32]int64{0: 7, 1: 8}, a.With(b).MadeAlone)
 	require.Equal(t, map[uint32]int64{0: 7, 1: 8}, b.With(a).MadeAlone)
+}
+
+func TestZ17_MergedSuspensionsStopS3KeysIfEitherDoes(t *testing.T) {
+	a, b := &site.Revocation{StopsS3Keys: true}, new(site.Revocation)
+	require.True(t, a.With(b).StopsS3Keys)
+	require.True(t, b.With(a).StopsS3Keys)
+	require.False(t, b.With(b).StopsS3Keys)
 }
 
 func TestF183_TheHalvesOfOneRevocationSpareWhatEitherDoes(t *testing.T) {
