@@ -43,6 +43,8 @@ func (c *Client) Check(ctx context.Context, readData bool) (_ []SiteCheck, failu
 	if err != nil {
 		return nil, err
 	}
+	down := seenDown{}
+	down.look(ctx, c)
 	sites := slices.Sorted(slices.Values(c.cluster.Sites()))
 	checks := make([]SiteCheck, len(sites))
 	var group errgroup.Group
@@ -53,7 +55,12 @@ func (c *Client) Check(ctx context.Context, readData bool) (_ []SiteCheck, failu
 			return ctx.Err()
 		})
 	}
-	return checks, group.Wait()
+	err = group.Wait()
+	down.look(ctx, c)
+	for i, check := range checks {
+		checks[i].NodesLeftOut = down.addTo(check.NodesLeftOut, check.Site)
+	}
+	return checks, err
 }
 
 func (c *Client) checkSite(ctx context.Context, s vault.Site, cells int, readData bool) (found SiteCheck) {
@@ -79,7 +86,5 @@ func (c *Client) checkSite(ctx context.Context, s vault.Site, cells int, readDat
 			found.Damage = append(found.Damage, damage)
 		}
 	}
-	slices.Sort(found.NodesLeftOut)
-	found.NodesLeftOut = slices.Compact(found.NodesLeftOut)
 	return found
 }

@@ -42,6 +42,8 @@ func (c *Client) GC(ctx context.Context) (_ []Reclaimed, failure error) {
 // time out. It needs every cell at both sites, and fails as Unavailable without them.
 func (c *Client) CleanUp(ctx context.Context) (_ *Cleanup, failure error) {
 	defer giveKind(&failure)
+	down := seenDown{}
+	down.look(ctx, c)
 	reply, err := c.gc(ctx, true)
 	if err != nil {
 		return nil, err
@@ -49,12 +51,14 @@ func (c *Client) CleanUp(ctx context.Context) (_ *Cleanup, failure error) {
 	if len(reply.ReclaimedChunks) != vault.Sites {
 		return nil, vault.Errorf(vault.Failed, "cleanup: the reply names %d sites", len(reply.ReclaimedChunks))
 	}
-	sites := make([]Reclaimed, vault.Sites)
+	down.look(ctx, c)
+	sites, leftOut := make([]Reclaimed, vault.Sites), reply.NodesLeftOut
 	for s, chunks := range reply.ReclaimedChunks {
 		sites[s] = Reclaimed{Site: c.cluster.Map().Sites[s].Name, Chunks: chunks}
+		leftOut = down.addTo(leftOut, sites[s].Site)
 	}
 	return &Cleanup{
-		Sites: sites, PutOff: reply.PutOff, PutOffFor: time.Duration(reply.PutOffFor), NodesLeftOut: reply.NodesLeftOut,
+		Sites: sites, PutOff: reply.PutOff, PutOffFor: time.Duration(reply.PutOffFor), NodesLeftOut: leftOut,
 	}, nil
 }
 

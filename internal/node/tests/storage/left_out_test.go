@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
+	"github.com/lockvault/lockvault/internal/protocol/site"
 	"github.com/lockvault/lockvault/internal/tools/nodetest"
 )
 
@@ -63,6 +64,34 @@ func TestKE5_CleanupAndCheckNameANodeThatIsDown(t *testing.T) {
 		s.Boot(s.Site(1)[7:])
 		s.Healthy()
 		done, err = s.Client("").CleanUp(t.Context())
+		require.NoError(t, err)
+		require.Empty(t, done.NodesLeftOut)
+	})
+}
+
+// Only status finds the node down. So the replies name nobody, like those of 0.8.0.
+func TestTN1_BelowLevel5CleanupAndCheckNameWhatStatusShowsAsDown(t *testing.T) {
+	t.Parallel()
+	unfinished := func(m *site.Map) { m.Settings.FormatLevel = uint32(vault.ProofLevel - 1) }
+	nodetest.WithSteeredMap(t, 1, unfinished, func(t *testing.T, s *nodetest.Steered) {
+		s.Save("east", "server")
+		silent := s.Site(1)[7].Config.ID
+		s.Steer(func(h *nodetest.HeldCall) error {
+			if h.Method == "status.node" && h.Node == silent {
+				return vault.Errorf(vault.Unavailable, "it is frozen")
+			}
+			return h.Send()
+		})
+		done, err := s.Client("east").CleanUp(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, []string{"west-7"}, done.NodesLeftOut)
+		checks, err := s.Client("").Check(t.Context(), false)
+		require.NoError(t, err)
+		require.Empty(t, checks[0].NodesLeftOut)
+		require.Equal(t, []string{"west-7"}, checks[1].NodesLeftOut)
+
+		s.Steer(nil)
+		done, err = s.Client("east").CleanUp(t.Context())
 		require.NoError(t, err)
 		require.Empty(t, done.NodesLeftOut)
 	})
