@@ -36,13 +36,13 @@ func OpenArchive(dir string, key *ArchiveKey) (_ *ArchiveFolder, failure error) 
 	return &ArchiveFolder{Archive: archiveOf(sealed), Cluster: reader.Cluster, reader: reader}, nil
 }
 
-// ConfirmArchive reports whether the cluster has this very archive on record. A master secret that has been
+// ConfirmArchive reports whether the cluster has written this very archive. A master secret that has been
 // replaced can still seal one, so after a rotation only the cluster can vouch for it (R32). It knows only the last
-// archive of each name.
+// archive of each name. An import takes its record from the seal, so no archive that has been imported is confirmed.
 func (c *Client) ConfirmArchive(ctx context.Context, folder *ArchiveFolder) (confirmed bool, failure error) {
 	defer giveKind(&failure)
 	known, err := c.Archives(ctx)
-	isThis := func(a *Archive) bool { return a.Digest == folder.Digest }
+	isThis := func(a *Archive) bool { return a.Digest == folder.Digest && a.Imported.IsZero() }
 	return slices.ContainsFunc(known, isThis), err
 }
 

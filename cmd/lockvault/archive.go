@@ -133,6 +133,10 @@ It reopens the closed erasure cases of their sources. If it is interrupted, the 
 		if err != nil {
 			return err
 		}
+		if confirmed, ruling := a.confirmArchive(ctx, folder); !confirmed && ruling != "" {
+			a.note("this archive is unconfirmed, since a replaced master secret could have sealed it: "+
+				"compare its digest, %s, with what its writing printed", folder.Digest)
+		}
 		imported, err := c.ImportArchive(ctx, folder, options)
 		if imported != nil {
 			a.showImport(ctx, c, imported)

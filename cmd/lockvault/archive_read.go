@@ -70,7 +70,7 @@ func (a *app) archiveVerifyCommand() *cobra.Command {
 		Long: `Checks both sites' signatures, every file, and that each backup is whole. It exits 1 on damage, and names the files and the backups.
 
 A master secret that has been replaced can still sign. So with a config that knows of such a change it also
-asks the cluster, and says whether that has the archive on record.`,
+asks the cluster, and says whether that has written the archive. It confirms none that it has imported.`,
 		Example: `  lockvault archive verify /mnt/tape/jan --key vault.key`,
 		Args:    cobra.ExactArgs(1),
 	}, func(ctx context.Context, folder *client.ArchiveFolder, _ []string) error {

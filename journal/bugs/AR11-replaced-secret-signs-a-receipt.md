@@ -1,6 +1,6 @@
 # AR11: A replaced secret signed a receipt for a backup that restores
 
-Fixed, in the client.
+Fixed in part, in the client. A forged archive still verifies offline.
 
 **Found by** a tester (a model), on real programs. It had been listed as a limit.
 
@@ -18,10 +18,10 @@ Fixed, in the client.
 
 With `--ca` it calls no node, and says so. `--json` has `confirmed`.
 
-`archive verify` likewise asks whether the cluster has the archive's digest on record, and otherwise marks it as unconfirmed. What an export says of its case is always marked so, since the case may have changed since.
+`archive verify` likewise asks whether the cluster has written an archive with that digest ([TD3](TD3-import-confirmed-a-forged-archive.md)), and otherwise marks it as unconfirmed. What an export says of its case is always marked so, since the case may have changed since.
 
 **Limits.** Without a config that knows of the rotation, nothing is asked or marked. The cluster knows only the last archive of each name.
 
-**Tests.** `TestAR11_TheClusterConfirmsOnlyItsOwnReceipts` and `TestAR11_TheClusterConfirmsOnlyItsOwnArchives`. The second replaces an expected failure that asked the seal alone to tell, which it cannot.
+**Tests.** `TestAR11_TheClusterConfirmsOnlyItsOwnReceipts` and `TestAR11_TheClusterConfirmsOnlyItsOwnArchives`. `TestKnownBug_AR11_AnArchiveThatAReplacedSecretHasSealedVerifiesOffline` is expected to fail, since the seal alone cannot tell.
 
 **Cost.** After a rotation, a call for each receipt, and one wait if the cluster does not answer.

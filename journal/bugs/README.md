@@ -51,7 +51,7 @@ A state that says "known limit" is in [the promises](../../docs/promises.md#know
 | AR8 | [An import reordered backups, and split an edited job](AR8-an-import-reordered-backups.md) | Fixed |
 | AR9 | [The recipes for restic and Borg lost rights and files, and mixed machines](AR9-the-import-recipes-lost-rights-and-files.md) | Fixed |
 | AR10 | [An archive's hold made a retained case overdue, and fed the next archive](AR10-archives-holds-did-too-much.md) | Fixed in part |
-| AR11 | [A replaced secret signed a receipt for a backup that restores](AR11-replaced-secret-signs-a-receipt.md) | Fixed |
+| AR11 | [A replaced secret signed a receipt for a backup that restores](AR11-replaced-secret-signs-a-receipt.md) | Fixed in part |
 | AR12 | [A rotation installed a copied secret, and kept what a second `admin` had issued](AR12-rotation-kept-a-thiefs-access.md) | Fixed in part |
 | AR13 | [With the new secrets file lost, nothing that was lost could be replaced](AR13-lost-file-and-lost-site.md) | Fixed |
 | AR14 | [One lost file of an archive cost a whole backup, and a key with a space was "no key"](AR14-one-lost-file-cost-a-whole-backup.md) | Fixed |
@@ -139,6 +139,8 @@ A state that says "known limit" is in [the promises](../../docs/promises.md#know
 | TL6 | [A suspension stopped the S3 keys of a later credential of that name](TL6-suspension-stopped-later-keys.md) | Fixed |
 | TL7 | [A wildcard exclude took every symlink for a route to its files](TL7-wildcard-took-every-symlink.md) | Fixed |
 | TL8 | [An exclude over many symlinks took quadratic time](TL8-exclude-over-symlinks-was-quadratic.md) | Fixed |
+| TD3 | [An import made a forged archive a confirmed one](TD3-import-confirmed-a-forged-archive.md) | Fixed |
+| TN1 | [Beside a node of 0.8.0, `check` and `gc --wait` named no node that was down](TN1-no-node-named-beside-0.8.0.md) | Fixed |
 
 ## Found in 0.7.0
 

@@ -35,6 +35,16 @@ func TestKnownBug_AR4_ASiteOfFedImagesCarriesAnErasureAndAQuotaPastARotation(t *
 	})
 }
 
+func TestKnownBug_AR11_AnArchiveThatAReplacedSecretHasSealedVerifiesOffline(t *testing.T) {
+	inHospital(t, 1, func(t *testing.T, h *hospital) {
+		genuine, forged := h.twoArchives()
+		h.Must(genuine.Verify(h.Ctx, nil))
+		_, err := forged.Verify(h.Ctx, nil)
+		told := err != nil || forged.Cluster != genuine.Cluster
+		knowntest.Expect(t, told, "a seal shows whether the master secret in force has made it")
+	})
+}
+
 // The rig's secrets have no note of the first administrator, like those of a cluster that 0.8.0 has made.
 // Its "admin" stands for the thief's.
 func TestKnownBug_AR12_ASecondAdminOfAnOlderClusterOutlastsARotation(t *testing.T) {
