@@ -466,4 +466,12 @@ Neither notices a node that is in doubt for no reason. The tests of `stores/doub
 ## A doubtful backup in the recorded check
 
 One run of the outage check failed with `wrong-exit-code` on programs that had not changed. A job's first backup was saved while its site went back to old disks, and was marked as doubtful, as one is if a check has to be skipped. `last-normal` then rightly exited 2.
-The client of two jobs now asks for `latest` after such a mark. The judge reports the mark itself unless a fault that is not mild overlapped the backup, which it did not look at before. Nobody else has checked this change yet.
+The judge now reports the mark itself unless a fault that is not mild overlapped the backup, which it did not look at before.
+
+At first the client of two jobs asked only for `latest` after such a mark. A tester (a model) found that looser, since a wrong backup or exit 4 from `last-normal --job` then went unseen, and that a backup with bad JSON made the client raise.
+It now asks for either name as before. After a mark `last-normal` may refuse, and exits 0 and 4 are still judged. Bad JSON is left to the judge.
+
+## A forged archive, offline
+
+`TestAR11_TheClusterConfirmsOnlyItsOwnArchives` had replaced an expected failure. The same tester found that it demands less, since it asks the cluster, and a forged archive still verifies unmarked without a config that knows of the rotation.
+The expected failure is back beside it, as `TestKnownBug_AR11_AnArchiveThatAReplacedSecretHasSealedVerifiesOffline`, and [AR11](bugs/AR11-replaced-secret-signs-a-receipt.md) is a known issue again.

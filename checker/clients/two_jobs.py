@@ -13,7 +13,7 @@ def two_jobs(run: Run, rng: random.Random) -> float:
     """`--job` gives that job's newest backup, and without it `last-normal` and `lock latest` give none."""
     own, newest = Solo(run, rng, "two-jobs"), {}
     turns = [*JOBS, *rng.choices(list(JOBS), k=rng.randrange(3))]
-    names: tuple[str, ...] = ("latest", "last-normal")
+    marked = False
     files.write(f"{own.top}/archive/old", "old")
     for turn, job in enumerate(turns):
         files.write(f"{own.top}/turn", str(turn))
@@ -21,14 +21,16 @@ def two_jobs(run: Run, rng: random.Random) -> float:
         if saved["rc"] != 0:
             shutil.rmtree(own.top)
             return 1
-        if saved["out"].get("doubtful"):  # `last-normal` then rightly refuses, and the judge demands a fault
-            names = ("latest",)
+        if not saved.get("unparsed") and saved["out"].get("doubtful"):  # the judge then demands a fault
+            marked = True
         newest[job] = str(turn)
         run.stop.wait(rng.random() * run.args.pace)
     shutil.rmtree(own.top)
     for job, wanted in newest.items():
-        name = rng.choice(names)
-        own.expect(own.read("cat", name, "turn", "--source", own.source, "--job", job), "Z7-wrong-job", wanted)
+        name = rng.choice(("latest", "last-normal"))
+        refusable = marked and name == "last-normal"
+        answer = own.read("cat", name, "turn", "--source", own.source, "--job", job, refusable=refusable)
+        own.expect(answer, "Z7-wrong-job", wanted)
     for event in (
         own.read("cat", "last-normal", "turn", "--source", own.source, refusable=True),
         own.change("lock", "latest", "--source", own.source, "--for", "1s", refusable=True),
