@@ -49,7 +49,7 @@ func splitPut(whole *api.PutRequest, count int) (first, rest *api.PutRequest) {
 // sendPiece stores as many of a request's first chunks as the link takes in one Put, and returns their number.
 // The Puts of a large backup go straight to the site's cells, in turn.
 func (s *sender) sendPiece(u *upload, request *api.PutRequest) (refs []vault.Ref, count int, err error) {
-	transfer := u.route.Transfer(func(i int) int { return int(request.Lengths[i]) })
+	transfer := u.route.Upload(func(i int) int { return int(request.Lengths[i]) })
 	var lane, cellLane, number int
 	direct := s.askedBytes.Load() > asideAfterBytes && len(request.Sealed) >= directBytes
 	if direct {

@@ -44,6 +44,7 @@ type RetryPolicy struct {
 	// Patience starts again once one does. It is for work that has something to lose.
 	WhileOffline time.Duration
 	// WhileSlow repeats a call that broke or met silence for as long as the client's bytes crawl over a full link.
+	// It ends if the route's nodes stay silent, or after MostPatience in which none of the client's chunks have crossed.
 	WhileSlow bool
 	// Moves lets a call that its node is far behind with move to another. It is for steps of a backup that cost little to repeat.
 	Moves bool

@@ -70,32 +70,26 @@ func (c *Cluster) provenFirst(nodes []*site.Node) {
 	moveFirst(nodes, func(node *site.Node) bool { return node == best })
 }
 
-// mayBeTheLink reports whether a full or brittle link explains a failure at a node, or at connecting if node is nil.
-func (c *Cluster) mayBeTheLink(node *site.Node, err error) bool {
-	if !wire.Broken(err) && !errors.Is(err, errTooLarge) || !c.IsSlow() && !c.isBrittle() {
-		return false
-	}
-	if node != nil && c.pool.At(node.Address, node.NodeID()).Down() {
-		c.noteFailure(node)
-	}
-	return true
-}
-
 // transfers is the calls that carry a client's chunks.
 type transfers struct {
 	brokeAgain atomic.Pointer[time.Time] // when a piece was last halved
+	carried    atomic.Uint64             // how many have succeeded
+	up, down   turns                     // a link that is full one way may be idle the other
+}
 
+// turns is the queue of the calls that carry chunks in one direction.
+type turns struct {
 	mu      sync.Mutex
 	running int
 	waiting []chan struct{} // oldest first; each is closed once it counts as running
 }
 
 // awaitTurn lets one more call start, which must end with endTurn.
-func (c *Cluster) awaitTurn(ctx context.Context) error {
-	all, turn := &c.transfers, make(chan struct{})
+func (c *Cluster) awaitTurn(ctx context.Context, all *turns) error {
+	turn := make(chan struct{})
 	all.mu.Lock()
 	all.waiting = append(all.waiting, turn)
-	c.giveTurns()
+	c.giveTurns(all)
 	all.mu.Unlock()
 	select {
 	case <-turn:
@@ -108,21 +102,21 @@ func (c *Cluster) awaitTurn(ctx context.Context) error {
 		all.waiting = slices.Delete(all.waiting, at, at+1)
 	} else {
 		all.running--
-		c.giveTurns()
+		c.giveTurns(all)
 	}
 	return context.Cause(ctx)
 }
 
-func (c *Cluster) endTurn() {
-	c.transfers.mu.Lock()
-	defer c.transfers.mu.Unlock()
-	c.transfers.running--
-	c.giveTurns()
+func (c *Cluster) endTurn(all *turns) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.running--
+	c.giveTurns(all)
 }
 
 // giveTurns starts as many calls as the path has room for. The caller holds their mutex.
-func (c *Cluster) giveTurns() {
-	all, most := &c.transfers, math.MaxInt
+func (c *Cluster) giveTurns(all *turns) {
+	most := math.MaxInt
 	if rate, slow := c.pool.Rate(); slow {
 		most = max(rate/rateOfACall, 1)
 	}
@@ -138,14 +132,20 @@ func (c *Cluster) giveTurns() {
 // Transfer is the tries of one call that carries chunks. One goroutine uses it.
 type Transfer struct {
 	cluster   *Cluster
+	turns     *turns
 	chunkSize func(i int) int
 	most      int // bytes of the next try
 	breaks    int
 }
 
-// Transfer begins a call for chunks of the given sizes.
-func (r Route) Transfer(chunkSize func(i int) int) *Transfer {
-	return &Transfer{cluster: r.cluster, chunkSize: chunkSize, most: math.MaxInt}
+// Upload begins a call that sends chunks of the given sizes.
+func (r Route) Upload(chunkSize func(i int) int) *Transfer {
+	return &Transfer{cluster: r.cluster, turns: &r.cluster.transfers.up, chunkSize: chunkSize, most: math.MaxInt}
+}
+
+// Download begins a call that fetches chunks of the given sizes.
+func (r Route) Download(chunkSize func(i int) int) *Transfer {
+	return &Transfer{cluster: r.cluster, turns: &r.cluster.transfers.down, chunkSize: chunkSize, most: math.MaxInt}
 }
 
 // errTooLarge ends a try by no fault of its node.
@@ -154,10 +154,10 @@ var errTooLarge = vault.Errorf(vault.Unknown, "%w", wire.ErrTooLarge)
 // Try waits for a turn, and has call carry the first count of some chunks, which is one at least.
 // One break may be a node's death, and each further one halves the piece.
 func (t *Transfer) Try(ctx context.Context, chunks int, call func(ctx context.Context, count int) error) error {
-	if err := t.cluster.awaitTurn(ctx); err != nil {
+	if err := t.cluster.awaitTurn(ctx, t.turns); err != nil {
 		return err
 	}
-	defer t.cluster.endTurn()
+	defer t.cluster.endTurn(t.turns)
 	count, bytes := t.piece(chunks)
 	if count > 1 {
 		var done func()
@@ -165,6 +165,9 @@ func (t *Transfer) Try(ctx context.Context, chunks int, call func(ctx context.Co
 		defer done()
 	}
 	err := call(ctx, count)
+	if err == nil {
+		t.cluster.transfers.carried.Add(1)
+	}
 	if vault.Transient(err) && errors.Is(context.Cause(ctx), wire.ErrTooLarge) {
 		return errTooLarge
 	}
