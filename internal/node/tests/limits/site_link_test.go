@@ -51,3 +51,16 @@ func TestLI1_AFullLinkBetweenTheSitesCarriesEachPackOnceAndStatusSaysSo(t *testi
 		require.Less(t, between.carriedBytes()*85/100, machines*size)
 	})
 }
+
+func TestTU1_BackupsThatWaitForAFullLinkOutlastAShortCut(t *testing.T) {
+	withCluster(t, func(t *testing.T, c *nodetest.Cluster) {
+		putBehind(t, c, &link{bytesPerSecond: 100 << 10, buffer: time.Minute, mostSegments: 2})
+		outcome := make(chan error, 1)
+		go func() { outcome <- crowd{&c.Network, 4, 10 * time.Minute}.backUp(c, 4<<20) }()
+		time.Sleep(30 * time.Second)
+		nodetest.Split(c.Site(nodetest.East), c.Site(nodetest.West))
+		time.Sleep(40 * time.Second)
+		nodetest.Join(c.Site(nodetest.East), c.Site(nodetest.West))
+		require.NoError(t, <-outcome)
+	})
+}
