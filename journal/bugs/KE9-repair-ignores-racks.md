@@ -15,4 +15,3 @@ At first it only warned, since any two nodes may still go. But an operator who r
 **Tests.** The `TestKE9_` tests of `site`, `repair`, `keys` and `health`. The tester's script showed the bug in two runs of six, so its pass proves little.
 
 **Cost.** Nothing in a cell with at most two nodes in each rack. In others, an audit counts each pack's racks, and the leader reads the sums of its keys every 10 s.
-A pack that a spare has crowded waits for the next audit, which is ten minutes away in a small store.

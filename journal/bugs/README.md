@@ -18,6 +18,8 @@ A state that says "known limit" is in [the promises](../../docs/promises.md#know
 | KE8 | [The log's seats, and moved shards, went to the wrong disks](KE8-seats-and-shards-on-wrong-disks.md) | Fixed |
 | KE9 | [Repair put three shards in one rack](KE9-repair-ignores-racks.md) | Fixed |
 | KE10 | [One backup that was lost earlier made every replacement need `--accept-loss`](KE10-an-old-loss-forced-accept-loss.md) | Fixed |
+| TD1 | [Doubt about disks crowded a rack, and `status` said healthy](TD1-doubt-crowded-a-rack.md) | Fixed |
+| TD2 | [One host's reboot left `status` degraded for ten minutes](TD2-reboot-left-status-degraded.md) | Fixed |
 | EX1 | [A weekly or edited job expired the only copies of a lost disk](EX1-another-line-hid-a-lost-disk.md) | Fixed |
 | EX2 | [The last whole backup before a shrunk one lost its 30 days](EX2-protection-ended-with-another-backup.md) | Fixed |
 | EX3 | [Two named jobs of one path expired each other](EX3-two-jobs-of-one-path.md) | Fixed |

@@ -11,7 +11,7 @@ Fixed for up to four wrong disks in a cell of eight, from level 5. Open for five
 **Fix.** Each node hears who is in doubt. Placement then puts only two of those before the other quick nodes, for keys and packs alike (`site/doubt.go`).
 
 **Not fixed.** With five in doubt, no four shards can lie on disks that stay. The only safe answer would be to refuse backups, but five new disks look the same, and a site that has refilled would then stop the whole cluster until an administrator came.
-Likewise a node in doubt stands in for one that is down or slow, since the night would otherwise fail for a disk that is most likely right. A wide pack needs eight nodes that are not in doubt.
+Likewise a node in doubt stands in for one that is down or slow, since the night would otherwise fail for a disk that is most likely right. [Racks come first](TD1-doubt-crowded-a-rack.md) too, and may need a third. A wide pack needs eight nodes that are not in doubt.
 
 **Tests.** `TestR14_ABackupThatIsMadeBesideWrongDisksOutlastsThem` fails without the fix. `TestKnownBug_WD1_` is expected to fail.
 

@@ -102,13 +102,19 @@ func (d *directory) emitPlaced(p *Pack) {
 	d.at.Emit(event)
 }
 
+// PlacedNodes reads a ShardsPlaced event: the node of each shard.
+func PlacedNodes(event []byte) []uint32 {
+	nodes := make([]uint32, 0, len(event[1+idSize:])/4)
+	for raw := range slices.Chunk(event[1+idSize:], 4) {
+		nodes = append(nodes, binary.BigEndian.Uint32(raw))
+	}
+	return nodes
+}
+
 // PlacedOn reads a ShardsPlaced event: which shard of which pack the node holds, if any.
 func PlacedOn(event []byte, node vault.NodeID) (id vault.PackID, shard int, ok bool) {
-	for raw := range slices.Chunk(event[1+idSize:], 4) {
-		if vault.NodeID(binary.BigEndian.Uint32(raw)) == node {
-			return vault.PackID(event[1:]), shard, true
-		}
-		shard++
+	if shard = slices.Index(PlacedNodes(event), uint32(node)); shard >= 0 {
+		return vault.PackID(event[1:]), shard, true
 	}
 	return id, 0, false
 }

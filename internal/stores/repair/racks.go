@@ -41,7 +41,7 @@ func (r *roster) spreading(p *packdir.Pack) (index int, to uint32) {
 	}
 	racks := site.RacksOf(r.racked, p.Stripe.Nodes)
 	index = slices.IndexFunc(p.Stripe.Nodes, func(id uint32) bool { return racks.Crowds(r.node(id)) })
-	if index < 0 || !isSettled(p) || slices.ContainsFunc(p.Stripe.Nodes, func(id uint32) bool { return !r.keeping[id] }) {
+	if index < 0 || !p.LostSlots().Empty() || slices.ContainsFunc(p.Stripe.Nodes, func(id uint32) bool { return !r.keeping[id] }) {
 		return 0, 0
 	}
 	if successors := r.successors(p); len(successors) > 0 && racks.HasRoom(r.node(successors[0])) {
@@ -50,16 +50,21 @@ func (r *roster) spreading(p *packdir.Pack) (index int, to uint32) {
 	return 0, 0
 }
 
-// crowdedPacks counts the packs that the loss of one rack would make unreadable, although the cell's racks allow better.
+// isCrowded reports whether the loss of one rack would make a pack on some nodes unreadable, although the cell's racks
+// allow better.
+func isCrowded(members []*site.Node, nodes []uint32) bool {
+	return site.RacksOf(members, nodes).Crowded() && len(nodes) <= site.Uncrowded(members)
+}
+
+// crowdedPacks counts the packs that are crowded.
 func (s *Service) crowdedPacks(counts placements) (packs uint64) {
 	members := s.config.Peers.Members()
 	if !site.MayCrowd(members) {
 		return 0
 	}
-	allowed := site.Uncrowded(members)
 	for padded, count := range counts {
 		nodes := slices.DeleteFunc(padded[:], func(id uint32) bool { return id == 0 })
-		if len(nodes) <= allowed && site.RacksOf(members, nodes).Crowded() {
+		if isCrowded(members, nodes) {
 			packs += count
 		}
 	}

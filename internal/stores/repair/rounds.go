@@ -19,6 +19,8 @@ const (
 	// auditIdle is the longest time between audits, or idleFactor times as long as one takes, if that is more.
 	auditIdle  = 10 * time.Minute
 	idleFactor = 200
+	// crowdedIdle takes the place of auditIdle while some pack crowds a rack.
+	crowdedIdle = 10 * time.Second
 	// stallGrace is how long others wait for a pack's chosen successor, which may be full, before they step in.
 	stallGrace = 30 * time.Second
 	// roundLength is the least time that a round is given, or restFactor times as long as its audit took, if that is more.
@@ -37,13 +39,17 @@ func (s *Service) keepRepaired(ctx context.Context) {
 		kept                  = reserve{Service: s}
 		last                  findings
 		lastFull, lastHeadway time.Time
+		lastAudit             time.Time
 		scan                  time.Duration // that the last audit took
 	)
 	for live := true; live; live = s.rescanWanted.WaitFor(ctx, pace.ToBeat(auditTick)) {
 		rescans, version := s.health.rescans.Load(), s.config.Peers.Map().Version
 		changed, full := members.refresh(&s.config), time.Since(lastFull) >= max(auditIdle, idleFactor*scan)
 		anyGone := len(members.keeping) < len(s.config.Peers.Members())
-		if placed := s.placed.Swap(false); !changed && !full && s.health.current(rescans, version) &&
+		// No event says that a crowded pack has been reclaimed, or that its successor has room again.
+		recount := s.placedCrowded.Swap(false) ||
+			last.crowded > 0 && time.Since(lastAudit) >= max(crowdedIdle, idleFactor*scan)
+		if placed := s.placed.Swap(false); !changed && !full && !recount && s.health.current(rescans, version) &&
 			len(last.jobs)+len(last.missing)+last.stranded == 0 && (!placed || !anyGone && last.crowded == 0) {
 			continue
 		}
@@ -51,7 +57,7 @@ func (s *Service) keepRepaired(ctx context.Context) {
 		start := time.Now()
 		stepIn := !changed && last.stranded > 0 && time.Since(lastHeadway) > stallGrace
 		found := s.audit(&members, stepIn, nil)
-		scan = time.Since(start)
+		scan, lastAudit = time.Since(start), start
 		work := repairRound{auditor: auditor{Service: s, members: &members, stepIn: stepIn}, kept: &kept, rescans: rescans, mapVersion: version}
 		onlyUrgent := false
 		if len(found.jobs) > 0 {

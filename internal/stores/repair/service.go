@@ -70,6 +70,7 @@ type Service struct {
 	lossChanged, thinned         pace.Bell
 	missingChanged               pace.Bell
 	placed                       atomic.Bool // a pack was registered or moved since the last audit
+	placedCrowded                atomic.Bool // and it crowded a rack
 	health                       health
 	retainedUnder                atomic.Pointer[custody] // set if the last compaction retained orphans
 	dead                         sinceFile               // it has held dead bytes that are due
@@ -145,6 +146,9 @@ func (s *Service) see(event []byte) {
 		s.trimmed.Ring()
 	case event[0] == packdir.ShardsPlaced:
 		s.placed.Store(true)
+		if isCrowded(s.config.Peers.Members(), packdir.PlacedNodes(event)) {
+			s.placedCrowded.Store(true)
+		}
 		// The disk may have been swapped between the shard's write and its registration.
 		if id, index, mine := packdir.PlacedOn(event, s.self.NodeID()); mine && !s.store.Has(shard.Key{Pack: id, Index: uint8(index)}) {
 			s.rescan()
