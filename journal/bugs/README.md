@@ -113,6 +113,7 @@ A state that says "known limit" is in [the promises](../../docs/promises.md#know
 | TK7 | [A refused late node closes both sites at their next restart](TK7-refused-late-node-closes-the-cluster.md) | Fixed |
 | WD1 | [A backup that was made beside wrong disks went with them](WD1-backup-made-on-wrong-disks.md) | Open |
 | I40 | [A starved host stalled backups for up to 7 s](I40-starved-host-stalled-backups.md) | Fixed in part |
+| TN2 | [`gc --wait` missed a merge in flight](TN2-gc-wait-missed-a-merge.md) | Fixed |
 | TP1 | [The agent's pipefail made a working script skip a database](TP1-pipefail-made-a-script-skip-a-database.md) | Fixed |
 | TP2 | [A full backup by hand expired for one that excludes more](TP2-full-backup-by-hand-joined-a-job-that-excludes.md) | Fixed |
 | TP3 | [One job's `--allow-empty` accepted the loss for another](TP3-one-jobs-allow-empty-freed-another.md) | Fixed in part |

@@ -33,3 +33,7 @@ func (s *Service) Clock() *clock.Wall { return s.config.Clock }
 func (s *Service) Announce(ctx context.Context, parts []*packdir.Listing) error {
 	return s.announce(ctx, func(vault.CellID, *site.Cell) []*packdir.Listing { return parts })
 }
+
+func (s *Service) Merge(ctx context.Context, group []*packdir.Pack, write shard.Writer) error {
+	return s.merge(ctx, group, write)
+}

@@ -76,6 +76,7 @@ type Service struct {
 	dead                         sinceFile               // it has held dead bytes that are due
 	awaited                      awaited
 	revivals                     revivals
+	underway                     underway
 	ushering, taking             pace.Lock // held while an offer is passed on, and while one is taken up
 }
 
@@ -95,6 +96,7 @@ func New(config Config) *Service {
 	config.Log.Watch(rsm.Packdir, s.see)
 	verifyMethod.Handle(config.Server, s.serveVerify)
 	compactMethod.Handle(config.Server, s.serveCompact)
+	outwaitMethod.Handle(config.Server, s.serveOutwait)
 	healthMethod.Handle(config.Server, s.serveHealth)
 	accountMethod.Handle(config.Server, s.serveAccount)
 	mendMethod.Handle(config.Server, s.serveMend)

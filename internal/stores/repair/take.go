@@ -97,6 +97,7 @@ func (s *Service) serveTake(ctx context.Context, _ *vault.Identity, offer *Offer
 
 // takeBatch moves only what this site can give whole. The rest is for repair.
 func (s *Service) takeBatch(ctx context.Context, records []*packdir.Pack, indexes map[*packdir.Pack]int) error {
+	defer s.underway.begin()()
 	wants := wantsOf(records, (*packdir.Pack).KeptSlots)
 	if err := s.fetchInBackground(ctx, wants); err != nil {
 		return err
@@ -109,10 +110,4 @@ func (s *Service) takeBatch(ctx context.Context, records []*packdir.Pack, indexe
 		}
 	}
 	return s.rebuildAll(ctx, whole, fetched, indexes)
-}
-
-// awaitTaken outwaits an offer that is being taken up, whose copies may hold slots that have since been trimmed.
-func (s *Service) awaitTaken() {
-	s.taking.Lock()
-	defer s.taking.Unlock()
 }
