@@ -80,7 +80,7 @@ A state that says "known limit" is in [the promises](../../docs/promises.md#know
 | LI10 | [Recovery from a power cut is slow, and `status` overstates trouble](LI10-slow-recovery-and-false-alarms.md) | Fixed in part |
 | TU1 | [Backups that had queued for a full link failed at a short cut](TU1-queued-backups-failed-at-a-cut.md) | Fixed |
 | TU2 | [An S3 GET waited behind uploads on a thin uplink](TU2-s3-get-waited-behind-uploads.md) | Fixed |
-| TU3 | [A thin link excused a silent site for three minutes](TU3-thin-link-excused-a-silent-site.md) | Fixed |
+| TU3 | [A thin link excused a silent site for three minutes](TU3-thin-link-excused-a-silent-site.md) | Fixed in part |
 | TU4 | [A mount's read fails late after a crawl](TU4-mount-fails-late-on-a-thin-link.md) | Open |
 | TU5 | [A backup neither ended nor failed behind a proxy with short tunnels](TU5-backup-never-ended-on-short-tunnels.md) | Fixed |
 | NC1 | [A restore that excluded the list of accounts gave files to other people](NC1-owners-went-by-number-without-their-accounts.md) | Fixed |

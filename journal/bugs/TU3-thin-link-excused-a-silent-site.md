@@ -1,6 +1,6 @@
 # TU3: A thin link excused a silent site for three minutes
 
-Fixed in 0.9.0. Nothing that was saved was lost.
+Fixed in part in 0.9.0. Nothing that was saved was lost.
 
 **Found by** a tester, a model, on real processes.
 
@@ -12,4 +12,6 @@ Fixed in 0.9.0. Nothing that was saved was lost.
 
 **Cost.** A slow client bears a shorter outage than it did, though no shorter than a quick one does.
 
-**Test.** `TestTU3_` in `internal/client/remote`.
+**What is left.** That helps only while the slack stays small. The tester's case passed in one run of seven, in 108 s, with a slack of 1.97 s. In five traced runs it began just over 2 s, and rose to its cap of a minute during the silence itself, so the link explained all of it as before. The likely cause is `noteStall`, which takes a silence for a stall once the slack is over `stallingSlack`. The fix to try is to go by the slack as it was when the nodes were last heard.
+
+**Test.** `TestTU3_` and `TestKnownBug_TU3_` in `internal/client/remote`.

@@ -114,6 +114,11 @@ func TestTU3_AThinLinkDoesNotExplainMinutesOfSilence(t *testing.T) {
 	require.Less(t, waited, 2*OverloadPatience)
 }
 
+func TestKnownBug_TU3_AThinnerLinkStillExplainsMinutesOfSilence(t *testing.T) {
+	waited := silenceAfterCrawl(t, 20<<10, RetryPolicy.OverSlowLinks)
+	knowntest.Expect(t, waited < 2*OverloadPatience, "a backup leaves a silent site within two minutes")
+}
+
 func TestKnownBug_TU4_APromptCallWaitsLongerAfterACrawl(t *testing.T) {
 	waited := silenceAfterCrawl(t, 20<<10, func(RetryPolicy) RetryPolicy { return Reading.Prompt() })
 	knowntest.Expect(t, waited < 2*readingPatience, "a mount's read fails after about 15 s of an outage")
