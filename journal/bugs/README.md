@@ -147,6 +147,8 @@ A state that says "known limit" is in [the promises](../../docs/promises.md#know
 | TL6 | [A suspension stopped the S3 keys of a later credential of that name](TL6-suspension-stopped-later-keys.md) | Fixed |
 | TL7 | [A wildcard exclude took every symlink for a route to its files](TL7-wildcard-took-every-symlink.md) | Fixed |
 | TL8 | [An exclude over many symlinks took quadratic time](TL8-exclude-over-symlinks-was-quadratic.md) | Fixed |
+| TA1 | [A script that began with `set -eou pipefail` was refused](TA1-set-eou-pipefail-was-refused.md) | Fixed |
+| TA2 | [A failed dump was saved, since a library turned pipefail off](TA2-library-turned-pipefail-off.md) | Fixed |
 | TD3 | [An import made a forged archive a confirmed one](TD3-import-confirmed-a-forged-archive.md) | Fixed |
 | TN1 | [Beside a node of 0.8.0, `check` and `gc --wait` named no node that was down](TN1-no-node-named-beside-0.8.0.md) | Fixed |
 

@@ -87,7 +87,10 @@ func (p *program) commandLine(ctx context.Context) ([]string, error) {
 	case exec.CommandContext(ctx, strict[0], slices.Concat(strict[1:], []string{"-c", ":"})...).Run() != nil:
 		return nil, fmt.Errorf(`%s, and the shell has no pipefail, so it would hide a failed dump: `+
 			`make "#!/bin/bash" the first line of %s, and "set -o pipefail" the second`, found.first, p.path)
-	case found.tested != "" && found.setsPipefail:
+	case found.pipefail == turnedOff:
+		return nil, fmt.Errorf(`%s, and a sourced file turns pipefail off, so a failed dump could be hidden: `+
+			`add "set -o pipefail" to %s after the line that sources it`, found.first, p.path)
+	case found.tested != "" && found.pipefail == turnedOn:
 		return []string{p.path}, nil
 	case found.tested != "":
 		return nil, fmt.Errorf(`%s, so a failed dump could be hidden: add "set -o pipefail" to %s, and check that it still does the same`,

@@ -163,7 +163,7 @@ func TestTP1_ASourcedFileIsReadAsTheShellWould(t *testing.T) {
 	} {
 		found := pipelinesIn("job", []byte(strings.ReplaceAll(script, "@", dir)))
 		require.Equal(t, want.piped, found.first != "", script)
-		require.Equal(t, want.strict, found.setsPipefail, script)
+		require.Equal(t, want.strict, found.pipefail == turnedOn, script)
 	}
 }
 
@@ -197,4 +197,33 @@ func TestTL1_OnlyPipefailThatHoldsInTheScriptsShellVouchesForIt(t *testing.T) {
 	}
 	require.NoError(t, os.WriteFile(library, []byte("set -o pipefail\nset +o pipefail"), 0o600))
 	requireFails(". "+library, true)
+}
+
+func TestTA1_PipefailCountsAmongOtherLettersInAnyOrder(t *testing.T) {
+	for _, line := range []string{"set -eou pipefail", "set -oue pipefail", "shopt -qso pipefail"} {
+		_, err := startScript(t, "#!/bin/bash\n"+line+"\necho dump | cat || exit 1\n")
+		require.NoError(t, err, line)
+	}
+}
+
+func TestTA2_ASourcedFileCannotTakePipefailAway(t *testing.T) {
+	dir := t.TempDir()
+	for name, text := range map[string]string{
+		"off":     "set -o pipefail\nuname >/dev/null\nset +o pipefail",
+		"nested":  "set -o pipefail\n. " + dir + "/off",
+		"returns": "[ -n \"$STRICT\" ] || return 0\nset -o pipefail",
+	} {
+		require.NoError(t, os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600))
+	}
+	for _, script := range []string{
+		"set -eo pipefail\n. DIR/off\n(exit 2) | cat",
+		". DIR/off\n(exit 2) | cat",
+		". DIR/nested\n(exit 2) | cat || exit 1",
+		". DIR/returns\n(exit 2) | cat || exit 1",
+	} {
+		_, err := startScript(t, "#!/bin/bash\n"+strings.ReplaceAll(script, "DIR", dir))
+		require.ErrorContains(t, err, `add "set -o pipefail"`, script)
+	}
+	_, err := startScript(t, "#!/bin/bash\n. "+dir+"/off\nset -o pipefail\necho dump | cat || exit 1")
+	require.NoError(t, err)
 }

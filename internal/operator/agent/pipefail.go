@@ -11,24 +11,39 @@ import (
 var (
 	startsWithPipefail = regexp.MustCompile(`\A#!.*\bpipefail\b`)
 	// namesPipefail has to do for a script that cannot be parsed.
-	namesPipefail = regexp.MustCompile(`(?m)^[^#\n(]*(-[a-zA-Z]*o|\bsetopt\b.*)\s+["']?pipefail\b`)
+	namesPipefail = regexp.MustCompile(`(?m)^[^#\n(]*(-[a-zA-Z]*o[a-zA-Z]*|\bsetopt\b.*)\s+["']?pipefail\b`)
 
-	turnsOn  = regexp.MustCompile(`^(set .*-[a-zA-Z]*o|shopt (.* )?-o?s.*|setopt( .*)?) pipefail( |$)`)
-	turnsOff = regexp.MustCompile(`^(set .*\+[a-zA-Z]*o|shopt (.* )?-o?u.*|unsetopt( .*)?) pipefail( |$)`)
+	turnsOn  = regexp.MustCompile(`^(set .*-\w*o\w*|shopt (.* )?-[oq]*s.*|setopt( .*)?) pipefail( |$)`)
+	turnsOff = regexp.MustCompile(`^(set .*\+\w*o\w*|shopt (.* )?-[oq]*u.*|unsetopt( .*)?) pipefail( |$)`)
 )
 
-// turnsOnPipefail reports whether a file turns that option on in its own shell, and not only in one that it starts.
-// A script's author may choose where it holds. A sourced file was not written for the script, so it counts only if it
-// is sure to leave the option on: not in a branch or a function, and not turned off again.
-func (p *pipelines) turnsOnPipefail(file *syntax.File, isSourced bool) (on bool) {
+// setting is what a file does to pipefail.
+type setting int
+
+const (
+	untouched setting = iota
+	turnedOn
+	turnedOff
+)
+
+// settingBy returns what a file does to that option in its own shell, and not in one that it starts.
+// A script's author may choose where it holds. A sourced file was not written for the script, so it turns the option
+// on only if that is sure, which it is not in a branch or after a return, and off if that is possible.
+func (p *pipelines) settingBy(file *syntax.File, isSourced bool) (left setting) {
+	mayHaveReturned := false
 	for _, top := range file.Stmts {
 		syntax.Walk(top, func(node syntax.Node) bool {
 			switch n := node.(type) {
 			case *syntax.CallExpr:
-				if command := plainCommand(n); turnsOn.MatchString(command) || p.leavesPipefailOn[n] {
-					on = on || !isSourced || top.Cmd == n
-				} else if isSourced && turnsOff.MatchString(command) {
-					on = false
+				switch command := plainCommand(n); {
+				case turnsOn.MatchString(command) || p.sourcedSettings[n] == turnedOn:
+					if !isSourced || top.Cmd == n && !mayHaveReturned {
+						left = turnedOn
+					}
+				case isSourced && turnsOff.MatchString(command) || p.sourcedSettings[n] == turnedOff:
+					left = turnedOff
+				case strings.HasPrefix(command+" ", "return "):
+					mayHaveReturned = true
 				}
 			case *syntax.BinaryCmd:
 				return n.Op != syntax.Pipe && n.Op != syntax.PipeAll
@@ -38,7 +53,7 @@ func (p *pipelines) turnsOnPipefail(file *syntax.File, isSourced bool) (on bool)
 			return subshellIn(node) == nil
 		})
 	}
-	return on
+	return left
 }
 
 // plainCommand joins the plain words of a command, from the builtin that it runs.

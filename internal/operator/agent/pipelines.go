@@ -26,16 +26,18 @@ type pipelines struct {
 
 	readsStatus  bool // the script uses $?
 	exitsOnError bool
-	// setsPipefail says that the script's author has chosen where that option holds.
-	setsPipefail bool
-	// leavesPipefailOn has the commands that source a file which does so.
-	leavesPipefailOn map[*syntax.CallExpr]bool
-	sourced          int
+	// pipefail is turnedOn if the script's author has chosen where it holds, and turnedOff if a sourced file undoes it.
+	pipefail setting
+	// sourcedSettings has what each command that sources a file does to it.
+	sourcedSettings map[*syntax.CallExpr]setting
+	sourced         int
 }
 
 func pipelinesIn(path string, script []byte) *pipelines {
-	p := &pipelines{leavesPipefailOn: map[*syntax.CallExpr]bool{}}
-	p.setsPipefail = p.search(path, script, false) || startsWithPipefail.Match(script)
+	p := &pipelines{sourcedSettings: map[*syntax.CallExpr]setting{}}
+	if p.pipefail = p.search(path, script, false); p.pipefail == untouched && startsWithPipefail.Match(script) {
+		p.pipefail = turnedOn
+	}
 	if p.readsStatus && p.first != "" {
 		p.tested = cmp.Or(p.tested, p.first+" whose status the script may test")
 	}
@@ -47,17 +49,20 @@ func (p *pipelines) noteUnknown(format string, args ...any) {
 	p.first, p.tested = cmp.Or(p.first, why), cmp.Or(p.tested, why)
 }
 
-// search notes the pipelines of a file, and reports whether that turns pipefail on.
-func (p *pipelines) search(path string, script []byte, tested bool) bool {
+// search notes the pipelines of a file, and returns what that does to pipefail.
+func (p *pipelines) search(path string, script []byte, tested bool) setting {
 	isSourced := p.sourced > 0
 	file, err := parse(script)
 	if err != nil {
 		p.noteUnknown("%s cannot be searched for pipelines (%v)", path, err)
-		return !isSourced && namesPipefail.Match(script)
+		if !isSourced && namesPipefail.Match(script) {
+			return turnedOn
+		}
+		return untouched
 	}
 	p.exitsOnError = p.exitsOnError || errexit.Match(script)
 	p.walk(path, file, tested)
-	return p.turnsOnPipefail(file, isSourced)
+	return p.settingBy(file, isSourced)
 }
 
 func parse(script []byte) (*syntax.File, error) {
@@ -179,5 +184,5 @@ func (p *pipelines) follow(path string, call *syntax.CallExpr, tested bool) {
 	if err != nil {
 		p.noteUnknown("%s cannot be searched for pipelines (%v)", name, err)
 	}
-	p.leavesPipefailOn[call] = p.search(name, script, tested)
+	p.sourcedSettings[call] = p.search(name, script, tested)
 }
