@@ -149,6 +149,10 @@ A state that says "known limit" is in [the promises](../../docs/promises.md#know
 | TL8 | [An exclude over many symlinks took quadratic time](TL8-exclude-over-symlinks-was-quadratic.md) | Fixed |
 | TA1 | [A script that began with `set -eou pipefail` was refused](TA1-set-eou-pipefail-was-refused.md) | Fixed |
 | TA2 | [A failed dump was saved, since a library turned pipefail off](TA2-library-turned-pipefail-off.md) | Fixed |
+| TA3 | [A rollback destroyed excluded files behind a lost symlink with a roundabout target](TA3-lost-symlink-by-another-path.md) | Fixed in part |
+| TA4 | [A new symlink made a `!` pattern delete excluded files](TA4-new-symlink-took-an-exclude-back.md) | Fixed |
+| TA5 | [A symlink outside the destination, or a replaced one, left files out of a rollback](TA5-symlinks-left-files-unrestored.md) | Fixed in part |
+| TA6 | [An exclude over many symlinks took quadratic time if their targets had `[`](TA6-brackets-were-quadratic.md) | Fixed |
 | TD3 | [An import made a forged archive a confirmed one](TD3-import-confirmed-a-forged-archive.md) | Fixed |
 | TN1 | [Beside a node of 0.8.0, `check` and `gc --wait` named no node that was down](TN1-no-node-named-beside-0.8.0.md) | Fixed |
 

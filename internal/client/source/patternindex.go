@@ -22,6 +22,9 @@ func (ix *patternIndex) add(p pattern) {
 	}
 	start := p.start()
 	ix.list, ix.under[start] = append(ix.list, p), append(ix.under[start], len(ix.list))
+	if start != "" && !tree.Within(p.glob, start) { // a pattern also matches its own text, backslashes and all
+		ix.under[p.glob] = append(ix.under[p.glob], len(ix.list)-1)
+	}
 	if start == "" {
 		ix.anywhere.list = append(ix.anywhere.list, p)
 	}
@@ -32,11 +35,11 @@ func (p *pattern) start() string {
 	if p.subject != ofPath {
 		return ""
 	}
-	if special := strings.IndexAny(p.glob, `*?[{\`); special >= 0 {
-		folder, _ := tree.Split(p.glob[:special])
-		return folder
+	for glob := p.glob; ; glob, _ = tree.Split(glob) {
+		if text, ok := literal(glob); ok && !strings.HasSuffix(glob, `\`) {
+			return text
+		}
 	}
-	return p.glob
 }
 
 // near returns, in order, the patterns that may match a path or a folder above it, and their places in list.

@@ -25,3 +25,19 @@ func TestTL8_APathIsTriedOnlyAgainstThePatternsThatStartLikeIt(t *testing.T) {
 		require.LessOrEqual(t, len(tried.list), 4, path)
 	}
 }
+
+func TestTA6_APatternIsFiledUnderItsEscapedNames(t *testing.T) {
+	var texts []string
+	for i := range 1000 {
+		texts = append(texts, fmt.Sprintf(`./store/\[%d]/*.tmp`, i))
+	}
+	x, err := NewExclusions(append(texts, `./store/a\b`), api.Layout{}, Rollback{})
+	require.NoError(t, err)
+	for path, want := range map[string]bool{
+		"store/[7]/a.tmp": true, "store/[7]/a": false, "store/7/a.tmp": false, "store/ab": true, `store/a\b`: true,
+	} {
+		require.Equal(t, want, x.Excludes(path, false), path)
+		tried, _ := x.patterns.near(path)
+		require.LessOrEqual(t, len(tried.list), 1, path)
+	}
+}

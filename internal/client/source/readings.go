@@ -103,6 +103,9 @@ func (x *Exclusions) readingsOf(text, typed string, dest *destination) ([]meanin
 			}
 		}
 		found := dest.firstDispute(r.links, typed)
+		if found != nil && p.keep { // a doubted symlink must not take back what another exclude spares
+			continue
+		}
 		for _, text := range texts {
 			readings = append(readings, meaning{text, found})
 		}
@@ -162,7 +165,7 @@ func (x *Exclusions) routesOf(p pattern, typed string, dest *destination) ([]rou
 	}
 	x.followSavedLinks(t, dest)
 	for _, link := range t.passed {
-		if found := dest.disputeOver(link, typed); found != nil && !p.keep {
+		if found := dest.disputeOver(link, typed); found != nil && found.place != "" && !p.keep {
 			dest.disputes = append(dest.disputes, found)
 		}
 	}
@@ -182,9 +185,9 @@ func (x *Exclusions) followSavedLinks(t *trail, dest *destination) {
 		}
 	}
 	for _, r := range inside {
-		for _, glob := range x.throughSavedLinks(dest.saved, r.glob, t.followsLast) {
-			if !believed[glob] {
-				t.followInside(route{glob, r.links})
+		for _, other := range x.throughSavedLinks(t, dest, r) {
+			if !believed[other.glob] {
+				t.followInside(other)
 			}
 		}
 	}

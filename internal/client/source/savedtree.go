@@ -4,7 +4,9 @@ import (
 	"errors"
 	"io"
 	"iter"
+	"os"
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/lockvault/lockvault/internal/base/vault"
@@ -77,33 +79,62 @@ func (s *savedTree) under(place string, deep bool) iter.Seq[*tree.Entry] {
 }
 
 // throughSavedLinks returns the other globs from the top that one stands for by the backup's own symlinks, which the
-// destination may have lost. It follows the names that a trail does.
-func (x *Exclusions) throughSavedLinks(saved *savedTree, glob string, followsLast bool) (others []string) {
-	seen := map[string]bool{glob: true}
-	var follow func(folder string, names []string, links int)
-	follow = func(folder string, names []string, links int) {
+// destination may have lost. It follows the names that a trail does, and hands the trail each lost symlink whose
+// target's text does not tell where it leads.
+func (x *Exclusions) throughSavedLinks(t *trail, dest *destination, from route) (others []route) {
+	type visit struct {
+		glob      string
+		isDoubted bool
+	}
+	seen := map[visit]bool{{glob: from.glob}: true}
+	var follow func(folder string, names []string, links []crossing, depth int)
+	follow = func(folder string, names []string, links []crossing, depth int) {
 		for len(names) > 0 && names[0] == "**" {
 			names = names[1:]
 		}
 		if len(names) == 0 {
 			return
 		}
-		for _, e := range x.savedSteps(saved, folder, names, followsLast) {
+		for _, e := range x.savedSteps(dest.saved, folder, names, t.followsLast) {
 			if e.Kind == tree.Dir {
-				follow(e.Path, names[1:], links)
+				follow(e.Path, names[1:], links, depth)
 				continue
 			}
-			onSource := append(namesOf(x.targetOf(e, saved.windows)), names[1:]...)
+			here, passed := path.Join(dest.real, e.Path), links
+			switch isLost, isSame := compareLink(here, e.Target); {
+			case isLost && !dest.saved.windows && x.isRoundabout(e.Target):
+				t.cross(step{at: here, names: names[1:], links: links}, e.Target)
+			case isLost || isSame:
+			case !dest.restoresPartOf(e.Path): // so the saved symlink holds neither before nor after
+				continue
+			default:
+				passed = append(slices.Clip(links), crossing{path: here, target: e.Target, replaced: true})
+			}
+			onSource := append(namesOf(x.targetOf(e, dest.saved.windows)), names[1:]...)
 			for _, other := range restsBelow(onSource, namesOf(x.top)) {
-				if !seen[other] && links < maxLinksFollowed {
-					seen[other], others = true, append(others, other)
-					follow("", namesOf(other), links+1)
+				if v := (visit{other, len(passed) > len(from.links)}); !seen[v] && depth < maxLinksFollowed {
+					seen[v], others = true, append(others, route{other, passed})
+					follow("", namesOf(other), passed, depth+1)
 				}
 			}
 		}
 	}
-	follow("", namesOf(glob), 0)
+	follow("", namesOf(from.glob), from.links, 0)
 	return others
+}
+
+// compareLink tells what has become of a saved symlink on this machine.
+func compareLink(here, target string) (isLost, isSame bool) {
+	if _, err := os.Lstat(here); err != nil {
+		return true, false
+	}
+	live, err := os.Readlink(here)
+	return false, err == nil && live == target
+}
+
+// isRoundabout reports whether a symlink's target may come to the backup's top, or climb, by way of another symlink.
+func (x *Exclusions) isRoundabout(target string) bool {
+	return slices.Contains(namesOf(target), "..") || path.IsAbs(target) && !tree.Within(target, x.top)
 }
 
 // savedSteps returns the folders and symlinks in a folder to which the first of some names leads.

@@ -37,6 +37,8 @@ type step struct {
 	at    string
 	names []string
 	links []crossing
+	// guessed says that a wildcard has led here.
+	guessed bool
 }
 
 func newTrail(dest string, followsLast bool) *trail {
@@ -52,7 +54,7 @@ func (t *trail) followAbsolute(glob string) {
 
 func (t *trail) followInside(r route) {
 	t.spellings = append(t.spellings, route{path.Join(escape(t.dest), r.glob), r.links})
-	t.follow(step{t.dest, namesOf(r.glob), r.links})
+	t.follow(step{at: t.dest, names: namesOf(r.glob), links: r.links})
 }
 
 // jump goes on from a point that was reached by another way than its path, and notes that spelling.
@@ -77,12 +79,12 @@ func (t *trail) follow(s step) {
 		if info, err := os.Stat(s.at); err == nil && info.IsDir() { // anything may lie deeper
 			t.arrive(s)
 		}
-		t.follow(step{s.at, rest, s.links})
+		t.follow(step{s.at, rest, s.links, s.guessed})
 		return
 	}
 	name, spelledOut := literal(glob)
 	if spelledOut && (len(rest) > 0 || t.followsLast) {
-		t.enter(step{path.Join(s.at, name), rest, s.links})
+		t.enter(step{path.Join(s.at, name), rest, s.links, s.guessed})
 		return
 	}
 	entries, err := os.ReadDir(s.at)
@@ -90,7 +92,7 @@ func (t *trail) follow(s step) {
 		t.arrive(s)
 	}
 	for _, entry := range entries {
-		switch next := (step{path.Join(s.at, entry.Name()), rest, s.links}); {
+		switch next := (step{path.Join(s.at, entry.Name()), rest, s.links, true}); {
 		case !tree.MatchGlob(glob, entry.Name()):
 		case len(rest) == 0:
 			t.arrive(next)
@@ -109,18 +111,23 @@ func (t *trail) enter(s step) {
 	target, err := os.Readlink(s.at) // which reads a junction too
 	switch {
 	case err == nil && len(s.links) < maxLinksFollowed:
-		from, names := path.Dir(s.at), namesOf(escape(filepath.ToSlash(target)))
-		if filepath.IsAbs(target) {
-			from, names = splitRoot(escape(filepath.ToSlash(target)))
-		}
-		link := crossing{path: s.at, target: target}
-		t.jump(step{from, slices.Concat(names, s.names), append(slices.Clip(s.links), link)})
+		t.cross(s, target)
 	case err == nil:
 	case s.at != t.dest && os.SameFile(info, t.destInfo): // as by a short name, or in other case
-		t.jump(step{t.dest, s.names, s.links})
+		t.jump(step{t.dest, s.names, s.links, s.guessed})
 	default:
 		t.follow(s)
 	}
+}
+
+// cross goes on from a symlink to its target.
+func (t *trail) cross(s step, target string) {
+	from, names := path.Dir(s.at), namesOf(escape(filepath.ToSlash(target)))
+	if filepath.IsAbs(target) {
+		from, names = splitRoot(escape(filepath.ToSlash(target)))
+	}
+	link := crossing{path: s.at, target: target, guessed: s.guessed}
+	t.jump(step{from, slices.Concat(names, s.names), append(slices.Clip(s.links), link), s.guessed})
 }
 
 func (t *trail) arrive(s step) {
