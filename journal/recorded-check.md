@@ -584,3 +584,10 @@ Nothing sent `--once` with `--park` or under a policy, no endpoint was frozen, a
 | 34 | 669fe39e | 17 | 4,001 | None, with the run detached from that shell. |
 
 The archived logs showed no violation on e991509c either, so only the judge's own tests show that it can fail. Two short runs with all clients called their parked backups phantoms, which was the judge's error.
+
+## Two violations that were not traced
+
+Both came from single runs on overloaded cores, during the work on full links and erasures. Nothing was lost.
+
+- With seed 9131 and 150 ms between the sites, a redaction that raced two others exited 5 after 11 s, before any fault: "an earlier change is waiting for the other site". The wait at the daily limit's guard may have used up its patience. Three tries did not repeat it.
+- Under `net_full_link`, a small backup at 4 Mbit/s outlasted the check's upload timeout of 6 s. That fault is not in `.ci/run`.
