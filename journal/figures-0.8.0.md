@@ -180,3 +180,15 @@ None of these was run again. They are single runs on a busy machine, unless thei
 | The sweep | Two billion chunks | **501 million** | [The pace of the fill](two-billion-chunks.md#what-bounds-the-fill) |
 | Its cycle; its failed backups | Five minutes; none | 31 s; none | |
 | Its p99 | Twice | **2.5 to 7 times** | The run [cannot part](two-billion-chunks.md#what-bounds-the-p99) the crowd, the lost host and the sweep. |
+
+## Smaller benchmarks
+
+| Benchmark | Result |
+| --- | --- |
+| `BenchmarkBytesOfAnAgedMachine`, in `internal/log/catalog` | A night adds 122 or 222 KB to the catalog, where the whole refset has 529 or 1,306 KB. |
+| `BenchmarkMemoryOfACheck`, in `internal/node/check` | Under 90 MiB for 4.8 million packs in 80 backups, and 398 MiB for two million in one. |
+
+With 60,000 backups that are all over 66 days old, [`report`](abridged-report.md) takes 0.3 s at first and then under 0.1, against 1.8 for recent ones.
+
+The start of a full disk is timed by `go test ./internal/stores/shard -run xxx -bench Start -benchtime 1x -segments N`, on sparse files in the page cache. One run each on the busy machine.
+With 20,000 and 200,000 files of shards, the store serves after 15 and 18 ms. Making its table, once after an upgrade, takes 3 and 45 s.
