@@ -475,3 +475,9 @@ It now asks for either name as before. After a mark `last-normal` may refuse, an
 
 `TestAR11_TheClusterConfirmsOnlyItsOwnArchives` had replaced an expected failure. The same tester found that it demands less, since it asks the cluster, and a forged archive still verifies unmarked without a config that knows of the rotation.
 The expected failure is back beside it, as `TestKnownBug_AR11_AnArchiveThatAReplacedSecretHasSealedVerifiesOffline`, and [AR11](bugs/AR11-replaced-secret-signs-a-receipt.md) is a known issue again.
+
+## KE10's three nodes
+
+Both tests of KE10 stop three of east's nodes, and demand that west is then not replaced. They saved 29 backups so that some pack would have a shard on the first three.
+Since new shards keep off nodes in doubt, and small packs are merged, that failed in 6 runs of 48. In the one failure that was examined, no pack lay on all three and all 29 backups could be read, so the replacement was right.
+The tests now stop three holders of a pack that has chunks. The assertions are the same, and 240 runs passed.

@@ -90,10 +90,11 @@ func TestKE10_ChunksThatBothSitesHaveLostHoldUpNoReplacement(t *testing.T) {
 
 // replaceWestUnlessMoreIsLost first shows that the old loss hides no new one.
 func replaceWestUnlessMoreIsLost(s *nodetest.Steered) {
-	for source := "a"; len(source) < 30; source += "a" { // so that some pack has a shard on all three
+	for source := "a"; len(source) < 30; source += "a" {
 		s.Save("east", source)
 	}
-	hit := s.Site(0)[:3]
+	time.Sleep(nodetest.SettleTime) // for the merging of those packs
+	hit := holdersOfASoundPack(s)[:3]
 	s.Halt(s.Site(1))
 	s.Halt(hit)
 	time.Sleep(nodetest.SettleTime)
@@ -101,4 +102,21 @@ func replaceWestUnlessMoreIsLost(s *nodetest.Steered) {
 
 	s.BootAndSettle(hit)
 	s.Reshape(s.WithNodes(&client.Reshaping{Lost: true, WholeSite: true}, 1, 0, config.MinCellNodes))
+}
+
+// holdersOfASoundPack returns east's machines that have the shards of the newest pack which has chunks and has lost none.
+func holdersOfASoundPack(s *nodetest.Steered) (holders []*nodetest.Machine) {
+	var nodes []uint32
+	s.View(s.Machines[0], func(r rsm.Reader) {
+		for p := range packdir.Stored(r) {
+			if p.LostSlots().Empty() && !p.KeptSlots().Empty() {
+				nodes = p.Stripe.Nodes
+			}
+		}
+	})
+	require.NotEmpty(s.T, nodes)
+	for _, id := range nodes {
+		holders = append(holders, s.Machines[id-1])
+	}
+	return holders
 }
