@@ -481,3 +481,4 @@ The expected failure is back beside it, as `TestKnownBug_AR11_AnArchiveThatARepl
 Both tests of KE10 stop three of east's nodes, and demand that west is then not replaced. They saved 29 backups so that some pack would have a shard on the first three.
 Since new shards keep off nodes in doubt, and small packs are merged, that failed in 6 runs of 48. In the one failure that was examined, no pack lay on all three and all 29 backups could be read, so the replacement was right.
 The tests now stop three holders of a pack that has chunks. The assertions are the same, and 240 runs passed.
+A second reader (a model) found them as strict, and likewise the longer wait for a command's output and the PostgreSQL recipe's test.
